@@ -120,6 +120,57 @@ The first run on the idle machine gave no figure, since the benchmark's own prog
 Under emulation 6.1, 6.12, 6.18 and 7.1 all refused it, and accepted the real filter from the same source. They had lost
 count of the loop that repeats an overtaken lookup. That loop is now out of line, and flat.
 
+## The roofline, and why 100 ns is out of reach
+
+The third attempt measured the bound before building anything. All figures are from idle 8-core virtual machines on shared hosts.
+`bench-filter roofline` repeats the first table. It has two machines' results, side by side.
+
+| Table | 16 KiB | 512 KiB | 2 MiB | 7.5 MiB, as the atlas and sketches |
+| --- | --- | --- | --- | --- |
+| ns a read in a chain, in a BPF map | 1.8, 1.6 | 7.5, 5.7 | 132, 16 | 179, 43 |
+| The same on huge pages | 1.8, 1.6 | 8.0, 5.9 | 163, 16 | 181, 28 |
+| Net ns a frame of the mix, for an XDP program that only reads one word for each TCP frame | 7, 7 | 24, 6 | 52, 28 | 78, 52 |
+
+On a busy host, the shared cache is of no use to us at all: past the core's own 1 MiB, a read goes to memory. Huge pages help only where it does not, and the kernel
+gives BPF maps none.
+
+Then each idea was given its best case. A temporary mask folded a table into less memory, which gives wrong answers at the right cost, as if it had been compressed for free.
+Each figure is the mean of four runs on two machines, of the median of seven turns. Runs differ by up to 50 ns, and the peer took 1,190 to 1,420.
+
+| The filter | Net ns | Gain by itself |
+| --- | --- | --- |
+| As it was | 210 | |
+| SYN meters in 8 KB. All rows below have this too | 200 | 10 |
+| A 2 MB atlas, as with one bit for a /24 | 198 | 2 |
+| Atlas and sketches in 2 MB each | 203 | none |
+| In 1 MB each | 193 | 7 |
+| In 512 KB each | 171 | 29 |
+| No second reads, as with a perfect atlas and perfect sketches | 185 | 15 |
+| Sketches in 16 KB, as with a free test that turns every forged ACK away | 172 | 28 |
+| The atlas in 16 KB | 136 | 64 |
+| Both in 16 KB | 94 | 106 |
+| The same, with no second reads | 74 | 126 |
+
+So the filter's instructions cost 74 ns, and one read for each TCP frame at least 52 more. **The roofline is about 125 to 150 ns, and the target is met only if both tables fit
+the first-level cache.** They cannot. Saying which of 16 million /24s hold one of a million random rules takes about 0.7 MB, and a filter that turns away half of the
+strangers among 4 million flows takes 0.5 MB. A front filter of 16 KB would have one bit for every 8 rules or 30 flows, and so say "maybe" to nearly all. Ten times the peer is 120 to 140 ns,
+which is the roofline itself.
+
+What was left was to hide the miss. These were built as switches in one program and timed in turns, four times:
+
+| Change | Net ns | Kept |
+| --- | --- | --- |
+| Reading the atlas last, after the answer is written, so that the miss overlaps the next frame | 6 to 11 less | No. It would have to undo an answer for a rule with conditions, and for a capture |
+| Computing the cookie before the read | 2 less to 9 more | No |
+| Metering a sample of SYNs, against metering all in the [new table](budgets.md#meters) | 2 to 33 less | Yes. It pays for that table, and no more |
+| No meter at all, as a bound | 5 to 28 less | |
+
+In five alternating runs on one machine, the median went from 224 ns and 5.3 times to 215 ns and 6.0 times, which is within the noise.
+
+Our reading is that a processor runs only a few hundred instructions past a load that is waiting, wherever that load stands. A prefetch would not wait, but BPF has none, and XDP never sees the next
+frame. The native filter has both, and takes about 50 ns. Two things might help on real hardware, and cannot show in this benchmark: a shared cache that is ours, as on the 32-core machine, where
+two runs of five were under 100 ns; and laying out the sketches by the card's receive hash, so that each core reads only its part.
+
 ## Batches, again
 
 | Step, on the loaded machine | ns a packet |

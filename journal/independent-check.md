@@ -6,6 +6,76 @@ as the world, and none of its checks.
 
 ## The last run
 
+Gateways had become a supervisor and shards with their own TCP and TLS records, the cap had a new proof of reading, and a site could be several
+machines. A model that read neither Seawall's code nor the lab's judge listed what the documents promise of those parts, and wrote five schedules.
+
+| Promised | Schedule | Seen |
+| --- | --- | --- |
+| A dead shard's clients are reset, and no others. The gateway stays in order | `shards`, `guests`, `rough` | Kept |
+| Its requests run at most once, and its successor frees the keys that it had not sent, also while ranges move | `shards`, `guests` | Kept. Every key that ended as lost had reached an application |
+| A frozen shard is replaced, and its clients are reset within 5 s | The same | **Broken**, and [mended](#a-frozen-shard) |
+| A detour to a frozen host gets 502 in about 1.6 s, and a refusal comes within 2 s | The same | **Broken**, and mended |
+| Bytes arrive whole and in order as a connection moves between the fast path and the kernel; a half-close is answered | `mixed`, `rough` | Kept: 1,152 MB and 942 half-closes, at up to 20% loss each way, with TLS and without |
+| A machine's loss costs no connection. A frozen one withdraws within 1.7 s, and never serves stale rules | `ecmp` | Kept: 1,505 cases, and 1.57 s at most. See [the probes](#probes-behind-ecmp) |
+| At most the cap in any second, and 95% of it under excess | `nginx`, `slow`, `sluggish`, `shards`, `frozen` | **Broken** |
+| No refusal under 90% of the caps | `rush` | **Broken** in two runs of three |
+| 95% of connections survive a move | `lossy` | **Broken** there, and in no other schedule |
+
+There were 30 runs, each alone on an 8-core virtual machine. They had 638,776 acknowledged requests, 644,636 SYNs owed a drop, 10.8 million packets
+and 8,553 cases of survival. **None had a duplicate, a wrong, reordered or damaged answer, a stale rule or a leak.** The product changed meanwhile,
+so each column is a commit, from the oldest. A cell is one run unless it names two. A span is 5 s in which under 95% of the caps was used, and the least use follows.
+
+| Schedule | ad5c08c | 491f4cb | 8dff9c2 | 35a526d |
+| --- | --- | --- | --- | --- |
+| `nginx` | **121** at two origins | **121** at two; 1 span, 94.8% | Kept | One run kept. The other had **121 and 123**; 2 spans, 94.2% |
+| `slow` | 36 spans, 87.7% | | 69 spans, 85.9% | 12 spans, 93.6% |
+| `sluggish` | 38 spans, 87.3% | | 44 spans, 85.9% | |
+| `rush` | 124 needless refusals | | Kept | 14 needless refusals |
+| `shards` | 2 late resets; 16 late refusals; 10 spans, 93.2% | | 15 spans, 87.1% | |
+| `guests` | 8 late resets | | Kept | |
+| `frozen` | | 5 spans, 92.9% | | |
+| `lossy` | 40 of 647 cases lost | 62 of 587 lost; 2 hangs | | |
+| `ecmp` | 19 reports, from lost probes | | | |
+| Kept too | `mixed`, `detours`, `disks`, `quorum` | `rough`, `cap`, `origins`, `sites` | `rough` | |
+
+`slow`, `sluggish`, `rush`, `detours`, `disks` and `quorum` in the first column ran on a build from just before that commit, and with the judge as it was.
+One more run of `nginx` is not counted, because nginx did not start.
+
+### A frozen shard
+
+Its supervisor killed it after about 5 s, so its clients' resets took up to 5.99 s. Nor did a home notice that its host's shard had stopped: detours
+waited 5.4 s for their 502, and were still sent there. After a freeze of 2.5 s, 16 requests at other gateways got their 503 up to 3.3 s after they were sent.
+8dff9c2 notices both sooner, and neither schedule then showed any of this.
+
+### What is still broken
+
+- **Over the cap.** In three of five runs, 121 requests reached nginx within 0.989 to 0.999 s, and once 123. Each time that origin had no frozen worker.
+  The times are nginx's own, which it reads once in each turn of its loop. So the record cannot tell a late read from an early stamp. The plain application never saw over 120.
+- **The cap unused.** It happens with answers of 0.3 and 0.5 s too, and not only near 2 s. `shards` fell from 93.2% to 87.1% in a burst with no fault, across a change of admission.
+- **`lossy`.** The flood is up to eight times all capacity. The first release lost 20 of 500 cases, and hung 8 connections. Now the deadline for a stall ends them
+  instead, and more of them: 88 and 162 resets, beside 26 and 62 first requests that were reset after some of their bytes had been acknowledged. In the first run 6 more resets came 6 to 33 s after the flood,
+  on a clear path, five of them within 2 s of progress. That fits the rule for a trickle. Of the second run's hangs, one request arrived whole after 79.9 s, and the other drew no packet at all.
+
+### Probes behind ECMP
+
+The judge takes a round of probes for whole if its first and last were answered. A site's machines each get some of them, so that no longer holds while one is dead or frozen.
+All 6 reported rollbacks came before their rule had been submitted. 8 of the 13 lifted rules came within 1.5 s of a fault, before the machine was withdrawn. The other 5 came 2.6 to 3.4 s after a freeze, and 1.2 s
+or more after that machine's withdrawal. The site had just withdrawn from two neighbours on all its machines, so the lab may have dealt their traffic to the frozen one too; that was not confirmed.
+Those reports now have an ending of their own, and still fail the run.
+
+### Changes to the judge
+
+| Change | Effect |
+| --- | --- |
+| A connection's gateway and shard come from its receipts too, since the fast path shows nothing to a tap in the kernel | Known for 98% or more, and 91% in `lossy`. For the rest, any gateway's fault excuses a reset |
+| A shard's death excuses only that shard's connections, and leaves the gateway in order | Stricter. It had counted as the whole gateway's |
+| A frozen shard excuses its own clients' refusals, and their resets after 3 s | The same as a paused gateway |
+| A machine's fault is a case for survival, and excuses nothing | New |
+
+`doctor.py` altered a record of `sites` in 74 ways, and the judge named each.
+
+## After detours and the new ledger
+
 Keys, hiding, admission, detours and the ledger had just been rewritten. A model that wrote none of that brought the check up to the
 new documents before it ran anything, and loosened nothing afterwards.
 
@@ -90,6 +160,14 @@ The same model read every change to the lab's judge and to existing tests' expec
 
 One report of the lab's judge was its own error. It took a bare ACK after a loss for the whole request, and called the wait for the lost bytes "excess kept
 waiting". It now waits for those bytes. That took the 3 such reports from one record, and left its 2,114 others.
+
+### After the repairs of admission
+
+Seven schedules ran again on `2e0f8dd`, each on 8 cores. `quorum`, `backoff` and `disks` were clean. `nginx` went from three seconds over the cap, at up to 137, to one at 121.
+`rush` went from 25 needless refusals to 4. `slow` and `sluggish` had as many spans with the cap unused as before, 36 and 27.
+
+In the lab, `slow-app` was 0.7 points behind the same run with doubled caps on seed 41, and 0.1 ahead on seed 42, before a probe's word became provisional. Afterwards it was 8.8 and 2.2 behind,
+on seeds 43 and 44. Those runs filled their cores, so we do not know how much of that is the change.
 
 ## The first release's last run
 
@@ -404,11 +482,3 @@ as hangs. The judge of that time was stricter. It now records each retransmissio
 - It took four probes missing on a link with about 40% loss for a lifted rule still in force. Probes that no rule covered
   went missing as often. It now needs four rounds running in which those were answered.
 - The first flood meant to force steering was spread over the world and moved no announcement. `shed.txt` now aims at one region.
-
-## After the repairs of admission
-
-Seven schedules ran again on `2e0f8dd`, each on 8 cores. `quorum`, `backoff` and `disks` were clean. `nginx` went from three seconds over the cap, at up to 137, to one at 121.
-`rush` went from 25 needless refusals to 4. `slow` and `sluggish` had as many spans with the cap unused as before, 36 and 27.
-
-In the lab, `slow-app` was 0.7 points behind the same run with doubled caps on seed 41, and 0.1 ahead on seed 42, before a probe's word became provisional. Afterwards it was 8.8 and 2.2 behind,
-on seeds 43 and 44. Those runs filled their cores, so we do not know how much of that is the change.

@@ -44,6 +44,8 @@ their caps, so it became a quarter. Under `over-cap`'s excess demand on the same
 
 ## One probe is not enough
 
+The remedies of this section have been replaced by [an allowance](#an-allowance-in-place-of-special-cases).
+
 At first a probe's word was final, and that passed the cap, which holding the permit until the answer never had. With one of nginx's four `reuseport`
 workers stopped for 5 s a cap of 120 saw 135 in a second, and with one of three node processes 122. The lab saw 121 in 999.5 ms, once. We first
 blamed that on several processes too, but at that scale its application is one. Its packets cross the wire's threads, so a probe
@@ -70,10 +72,48 @@ This is evidence and not proof, and the manual's limits say what can still get t
 A probe costs a connection and, from some TLS servers, a line in the log. So probes begin only for a request that has no answer yet, after 10 ms
 while over half of the permits are held and otherwise after 250 ms. An application that answers in 2 ms sees almost none.
 
+## An allowance in place of special cases
+
+Those remedies had nine constants, and still took a probe's word for an application that answered in 2 ms and had no need of it. So we turned the default round:
+a request is read at its answer, and probes buy only what the 95% needs. The supervisor learns that from the shards' histograms of answer times, and
+publishes it with the last 16 probes. Each tick a shard works out afresh when each of its unsettled requests was read, so taking a permit back is no special case.
+
+| Step | What it showed |
+| --- | --- |
+| A threshold: a request answered in the usual time is read when the probe says, and any other at its answer | Strict for a fast application in the model, over 240 freezes of 10 ms to 6 s among 2 to 64 processes. But on a busy machine nginx's answers averaged over 10 ms, and a cap of 120 saw 121 at all three origins, with nothing frozen. A worker that waits for a core is a small freeze |
+| The same, affording 20 ms, and twice the head start | 122, once. A trace showed usual times of 37 to 142 ms, since they were the fourth longest of 50 noisy ticks |
+| An allowance before the answer, from the sum of those ticks less the three slowest (kept) | It charges each request its own delay, which is what an overtaken one has. On a machine whose clients stalled for a second it still saw 123 and 124 |
+| The delay of recent probes is added to each; and silence means that no answer at all has come (kept) | The second was a bug: news of other answers is two ticks old, so any request on a new connection that took 0.1 s raised the allowance, once to over 0.5 s. Three runs of the nginx schedule then saw at most 120. Two used 98.7% and 99.1% of the caps, and one 92.6% at worst. With answers of 1.9 s the worst span was 95.1%. Those machines may have been calmer, so what each change gained is not known |
+| The three ticks that are left out are those with the slowest answers, not the largest totals (kept) | In the model a few late answers among a tick's ordinary ones had raised the allowance to 2 s, and were then forgiven: 124 |
+
+Two things had to be told from a frozen process.
+
+- **An application that has just slowed down** gives no answer from which to learn. Holding every permit until the first answer of 1.5 s would lose half a second of the cap.
+  A frozen process cannot accept, so silence on a *new* connection sets the allowance for 0.6 s. Counting silence on old connections too, once the application was known to be slow, gave 129 in the model.
+- **Long-polls** are late GETs for ever. GETs have their own allowance, and late ones a bounded part of the permits.
+
+In the model the worst 5 s lost two to three times the mean cost, since permits that are taken in a bunch come free in one. Pacing light requests too under excess
+demand lifted it from 93.4% to over 95% with answers of 1.9 s. A fixed bunch of 20 ms did that at a cap of 1,200 and cost small caps up to 3 points, so the bunch goes with the root of the share.
+Starting probes only when a request had waited lost 0.25 s at each slowdown, so they run whenever half of the permits are held.
+
 ## Shards
 
-No thread may see every request, so each shard has a pool of permits of its own, and a supervisor moves them ten times a second.
-A shard counts with the larger of its quota and what it holds, until it has confirmed a smaller quota. The first draft cut every
-shard in proportion when a loan lapsed. On paper that failed: a shard whose requests lie unread cannot give its permits up, so the sum stayed over the total
-while the cuts converged. What a shard cannot give up is now set aside first. Twenty seeds of random pauses of ten shards and freezes
+Each shard first had a quota of permits, which the supervisor moved ten times a second. That cannot share 60 permits, or 8 places in flight, among 63 shards.
+
+| Option | |
+| --- | --- |
+| A shard asks the supervisor when it has none | Not built. A permit would lie idle until its holder's next summary, some 5% of the cap |
+| A mutex in shared memory | Not built. A shard that is stopped while it holds it stops all |
+| Atomic counters, and a ring of milliseconds for the permits that are cooling (chosen) | A shard that stops between any two steps only holds a permit for too long. An idle one needs no timer, and the quotas' 93 lines went |
+
+Shards cannot wake each other, so one with waiters sleeps until the ring's next permit, and up to 1.5 ms more the further it is from its turn. With the oldest waking first under excess,
+58% of answers were late at 63 shards; with the newest, under 10%. Twenty seeds of random pauses of ten shards and freezes
 of the application never pass the cap, and 80 shards at a cap of 120,000 with answers of 500 ms use over 95% of it.
+
+## Two averages that overflowed
+
+The sanitizer found both. The prober forgets its fastest probe by raising it a thirtieth each tick, with no bound. After 77 s without a probe it wrapped, the jitter became enormous, and later probes counted for nothing.
+The rate of detours decays towards zero, and one detour at a tiny rate left its bucket in debt for ever. Both are bounded now.
+
+We first rounded that rate up, and then gave it a floor of 1. Each moved a fixed-seed test across its bound: the worst use of a cap of 200 fell to 94.1%, and newcomers among sleeping bots to 97.9%. Neither change should matter, so those two
+tests pass with no margin, and real runs miss the same two figures. We kept the narrowest repair, a bound on the debt.

@@ -72,10 +72,9 @@ We first took a rate of 88,000 a second for the store's limit. The voter's threa
 
 ## Where it stands
 
-[The figures](../docs/internals/ledger-store.md#figures) meet the targets for memory and recovery with room to spare, and those for CPU and rate only
-when the voter stores no answers. We had expected 3 µs with answers, and measured 9 on the shared machine. About a third of a voter's time there
+We had expected 3 µs with answers, and measured 9 on the shared machine. About a third of a voter's time there
 is the mesh: a packet for each key, each with its own cipher call and copies. At low rates the two syncs of a commit dominate: 12 µs a key at 40,000 a second.
-We did not find out whether the disk, the senders or the voter set the limit of 250,000 on the idle machine.
+[ledger-under-load.md](ledger-under-load.md) goes on from here.
 
 Through the whole ledger, at 15,000 requests a second on 4 shared cores, a request took 118 µs over all three origins with RocksDB and 88 now. That
 includes the new protocol and compression, and the loops' share did not change.
@@ -117,5 +116,5 @@ just been filled. It is now measured before each.
 | `ea4fce2` | 106, 108, 109 | 4.0, 4.0, 4.6 | 44, 51, 161 |
 | `fe61c01` | 49, 50, 53 | 2.6, 2.7, 2.8 | 79, 156, 118 |
 
-The cost halved, but the tail is no better and mostly worse, and we have not found why. The two 15-minute runs ended at 667,500 keys/s and 2.3 µs without
+The cost halved, but the tail was no better, [because the memtables grew](ledger-under-load.md#the-tail). The two 15-minute runs ended at 667,500 keys/s and 2.3 µs without
 answers, and 250,300 and 5.7 µs with them.

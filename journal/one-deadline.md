@@ -41,4 +41,4 @@ We suspected the door that shuts under strain, whose 5 s of widening matched the
 
 - After an origin returned, one copy of an ended run's flows took a site from 97% to 106% of its table.
 - After `full-link` the gateways had 870 sockets for a table of 4,500. About 110 connections a second had been closing under loss, and those that the client does not confirm linger for 70 to 300 s.
-  Forgetting them sooner would leave their clients without a reset. This one is not mended.
+  Forgetting them sooner would leave their clients without a reset. They now [give way when the table is crowded](closed-flows.md).

@@ -52,7 +52,7 @@ to leave room for a long way in and out.
 
 One deadline for all broke the promise's first half in scenarios that had always kept it, even with the planner at work. The promise itself
 tells two kinds apart: those whose site changed must survive, and the rest must be reset. So a flow that has changed sites now waits longer.
-With 60 sites, one run each; the figures are the moved connections that were lost, and the events under 95%.
+This has since [been taken out again](nudging-unasked.md). With 60 sites, one run each; the figures are the moved connections that were lost, and the events under 95%.
 
 | Scenario and seed | 4.1 s | 9 s | 20 s |
 | --- | --- | --- | --- |

@@ -7,7 +7,7 @@ search beats local rules, and that shaping in peacetime matters most. But its pl
 saw 3,000 requests a second, and faced a gentle TCP. Ours has a map without geography, sees 300 requests a second,
 and faces real TCP (see [model-against-tcp.md](model-against-tcp.md)).
 
-This is the first planner, with eight worlds. [steering-regional.md](steering-regional.md) has what was changed since.
+This is the first planner, with eight worlds. [steering-regional.md](steering-regional.md) and [steering-constants.md](steering-constants.md) have what was changed since.
 
 ## Policies
 
@@ -59,6 +59,12 @@ every announcement: it was still trying after half an hour. Now the price also d
 
 **Latency.** A linear price on distance let one seed's p95 grow by 51 ms. A steeper price beyond 8,000 km made the worst of 32 seeds 10 ms,
 with no loss of score.
+
+**Distance within a zone.** Clients are summed by zone, and at first they all counted as standing at its most central site. On the deployment
+guide's mesh that is Amsterdam, by a tie, so shaping prepended Frankfurt to save 365 km that nobody travelled, with the same forecast of misses.
+The guide's test caught it only when that round of shaping fell within an upgrade, so we first suspected the handover. Now a zone's own sites all count as
+equally far, at their mean distance from the centre. That mesh is left alone on all of 60 seeds. The modelled mission scores 98.3 against 98.1 on seeds 301 to 308,
+which is within the noise, and the most that shaping adds to a median round trip went from 7 to 8 ms.
 
 ## What did not
 

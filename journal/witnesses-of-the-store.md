@@ -40,6 +40,28 @@ With good disks that is plain Raft, and is safe whatever the gateways say.
 
 At first both resuming controllers removed the absent one. Raft dropped one change, its call timed out, and one resumption in three took 3 s longer. Now only the first does.
 
+## Hiding the wait
+
+At first the leader sent its mark after the commit, so a write took two round trips between regions instead of one. The rules' delay at p99 rose from 563 ms to 679.
+
+| Option | Outcome |
+| --- | --- |
+| Send rules to the sites at the commit, and wait only to acknowledge | Not built. A site enforces on arrival, so a write that is then lost would leave two versions with one number |
+| Count the gateways of the leader's own origin as enough | Not built. Testimony would need every origin, and the leader's is the one most likely to be down |
+| Do without witnesses when all three controllers have the write | Not built. It waits for the farthest, and a controller that rejoins wipes its copy |
+| Let the gateways see the commit for themselves | Chosen |
+
+A write is committed when a majority of logs have it, and etcd only tells the followers so a trip later. So each controller follows its own write-ahead log, syncs it, and sends
+its end to the gateways, which take the position that the leader and enough others hold. Gateways beside the nearest follower then answer just as that follower does, and those beside the leader
+hear of it with the leader. The model is as it was: there, too, a gateway may keep a mark as soon as the write is in two logs. The leader's own mark still follows, so a lost datagram costs only the old wait.
+
+`quiet.toml` at 50,000 changes a second on a million rules, for 2 minutes on 8 cores, with the two programs in turn:
+
+| | p99, ms | At most, ms |
+| --- | --- | --- |
+| The leader's mark alone | 693; 639 | 737; 705 |
+| With the controllers' positions | 576; 412 | 638; 666 |
+
 ## What is left open
 
 With fewer than half of the gateways up, a write cannot be witnessed. At first such writes went on, and [could be lost](bug-unwitnessed-write-is-lost.md). They now need more controllers.
@@ -58,5 +80,4 @@ filled those cores after the second outage.
 | Everything restarts | 9.1 |
 | One of the two has a disk from 20 s before | 9.4 |
 
-The third had its vote 4 s after it began to rejoin. A write now waits for one more round trip, to the gateways. With 20,000 changes a second the rules' delay was 1.36 s at p99, and 1.07 s
-just afterwards with the earlier program. Both runs were short of CPU, so that shows only the order of the cost.
+The third had its vote 4 s after it began to rejoin.

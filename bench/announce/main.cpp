@@ -22,8 +22,9 @@ void run() {
   Loop loop;
   std::optional<Announcer> announcer;
   neighbour.site.visit([&] {
-    announcer.emplace(loop, config,
-                      Announcer::Options{config.sites[0].id, runtime.path(), test::program_path("seawall")});
+    announcer.emplace(
+        loop, config,
+        Announcer::Options{config.sites[0].machines[0].id, runtime.path(), test::program_path("seawall")});
   });
   const auto milliseconds_until = [&](const auto& condition) {
     const Instant start = Clock::now();

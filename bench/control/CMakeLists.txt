@@ -1,3 +1,3 @@
-add_executable(bench-control main.cpp)
-target_link_libraries(bench-control PRIVATE test_support)
+add_executable(bench-control main.cpp directory.cpp)
+target_link_libraries(bench-control PRIVATE flows test_support)
 add_dependencies(bench-control seawall seawall-lab)

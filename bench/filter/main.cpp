@@ -1,12 +1,14 @@
-// The filter at the mission's full size, beside its peers. Arguments pick parts: programs, native, rules,
-// transports.
+// The filter at the mission's full size, beside its peers. Arguments pick parts: programs, roofline, native,
+// budgets, rules, transports.
 #include "bench/filter/parts.hpp"
 #include "bench/pick_parts.hpp"
 
 int main(int argc, char** argv) try {
   using namespace seawall::bench;
   const auto parts = pick_parts<void (*)(Workload&, Figures&)>({{"programs", measure_programs},
+                                                                {"roofline", measure_roofline},
                                                                 {"native", measure_native},
+                                                                {"budgets", measure_budgets},
                                                                 {"rules", measure_rule_writes},
                                                                 {"transports", measure_transports}},
                                                                {argv + 1, argv + argc});

@@ -13,8 +13,12 @@ namespace seawall::bench {
 
 /// Program costs in XDP, beside the peers.
 void measure_programs(Workload& workload, Figures& figures);
+/// What memory alone costs an XDP program on this machine. It has no target.
+void measure_roofline(Workload& workload, Figures& figures);
 /// The native filter on frames in memory.
 void measure_native(Workload& workload, Figures& figures);
+/// Fixed tables and limits under the largest flood, on virtual time.
+void measure_budgets(Workload& workload, Figures& figures);
 /// Loading and changing rules.
 void measure_rule_writes(Workload& workload, Figures& figures);
 /// XDP against AF_XDP, on a TAP device as in the lab.

@@ -156,7 +156,43 @@ void measure_cookies(Workload& workload, Rivals& rivals, Figures& figures) {
                    2);
 }
 
+/// Nanoseconds for a read whose address depends on the last.
+double chase(std::span<filter::Line> lines) {
+  constexpr int kReads = 1 << 21;
+  Random random(1, "chase");
+  for (size_t i = 0; i < lines.size(); ++i) lines[i].words[0] = i;
+  for (size_t i = lines.size() - 1; i > 0; --i) std::swap(lines[i].words[0], lines[random.below(i)].words[0]);
+  uint64_t next = 0;
+  return 1e3 / rate_of(kReads, [&] {
+           for (int i = 0; i < kReads; ++i) next = filter::load(lines[next].words[0]);
+         });
+}
+
 }  // namespace
+
+void measure_roofline(Workload& workload, Figures& /*figures*/) {
+  constexpr std::array kKibibytes = {16U, 512U, 2048U, 7680U};  // the last is the atlas and sketches
+  constexpr uint32_t kLinesInKibibyte = 1024 / sizeof(filter::Line);
+  Rivals rivals(1);
+  rivals.load(workload.flood(kMissionMix).frames);
+  const filter::Mapping huge(16 << 20);
+  std::vector<Contender> reads;
+  std::vector<Contender> chains;
+  for (const uint32_t size : kKibibytes) {
+    const filter::Region table = {0, size * kLinesInKibibyte};
+    reads.push_back({fmt::format("one read in {} KiB for each TCP frame", size), [&, table] {
+                       rivals.tables().state().geometry.deferred_syns = table;
+                       return rivals.replay(rivals.program("one_read")) -
+                              rivals.replay(rivals.program("empty"));
+                     }});
+    chains.push_back({fmt::format("a chain in {} KiB of a BPF map", size),
+                      [&, table] { return chase(rivals.tables().memory().lines(table)); }});
+    chains.push_back(
+        {"the same on huge pages", [&, table] { return chase(huge.as<filter::Line>().first(table.count)); }});
+  }
+  compare(reads, "ns");
+  compare(chains, "ns");
+}
 
 void measure_programs(Workload& workload, Figures& figures) {
   Rivals rivals(kFullSize.flows);

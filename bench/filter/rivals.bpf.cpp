@@ -91,6 +91,15 @@ PROGRAM(empty) {
   return XDP_DROP;
 }
 
+/// What any filter must do: for a TCP frame, read one word of a table that knows its source or its flow.
+PROGRAM(one_read) {
+  const auto* ip = first_buffer(context).at<const packet::Ipv4Header>(sizeof(packet::EthernetHeader));
+  if (ip == nullptr || ip->protocol != packet::kTcp) return XDP_DROP;
+  const Region table = XdpMemory::state().geometry.deferred_syns;
+  const Line* line = XdpMemory::line(Probe(0x2545f4914f6cdd1d, ip->source).line(table));
+  return line != nullptr && load(line->words[0]) == 1 ? counted(XDP_PASS) : XDP_DROP;
+}
+
 /// The usual way: the kernel's trie, hash map and cookies. It has no limits, lease or versions.
 PROGRAM(usual_filter) {
   return run(context, [context](const Frame& frame, const Inspection& seen) -> int {

@@ -74,7 +74,7 @@ void Workload::open(filter::Tables& tables) {
   config::MeshConfig mesh = example::mesh();
   // The limit is charged, but one machine's worth of cores must not reach it.
   mesh.filter.syns_per_network_per_s = 100'000;
-  tables.configure(mesh, mesh.sites[0], example::kMaxPacketBytes);
+  tables.configure(mesh, mesh.sites[0].machines[0], example::kMaxPacketBytes);
   std::vector<filter::Door> doors;
   for (filter::GatewaySlot gateway = 0; gateway < 6; ++gateway) {
     tables.set_keys(gateway, example::kKeys);

@@ -14,7 +14,7 @@ namespace seawall::bench {
 constexpr uint32_t kRules = 1'000'000;
 constexpr uint32_t kFlows = 4'000'000;
 constexpr uint32_t kFrames = 1U << 21;
-constexpr filter::TableSizes kFullSize = {.flows = 4'500'000, .doubled = true};
+constexpr filter::TableSizes kFullSize = {.flows = 4'500'000, .doubled = true, .packets_per_s = 67e6};
 
 /// Shares of packets. The rest is UDP, reflected or not.
 struct Mix {

@@ -11,6 +11,7 @@
 #include "filter/native_filter.hpp"
 #include "flows/directory/publisher.hpp"
 #include "flows/site_end.hpp"
+#include "mesh/udp_lane.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
 namespace seawall::flows {
@@ -54,9 +55,13 @@ class Gateway {
 class Site : public Edge {
  public:
   explicit Site(const test::LoopbackMesh& mesh) : node(config::Role::site, mesh.directories("site-0")) {
-    filter.tables().configure(node.config(), node.config().sites[0], kMaxPacketBytes);
+    filter.tables().configure(node.config(), node.config().sites[0].machines[0], kMaxPacketBytes);
     filter.tables().alive_until(Instant::max());
     filter.tables().serve_until(Instant::max());
+    node.lanes().set_packet_lanes(1);
+    lane.emplace(node.loop(), node.lanes().open_lane(mesh::packet_lane(0)));
+    end.emplace(node.loop(), node.mesh(), node.config(), *this, [](const Arrival&) {});
+    forwarder = &end->add_forwarder(lane->mesh(), [](ByteView, Link) {});
   }
 
   void receive(const packet::Flow& flow, std::uint32_t acknowledgement) {
@@ -70,7 +75,7 @@ class Site : public Edge {
                                                    .payload = request}));
     const filter::Judgement judgement = filter.run(frame, Clock::now());
     if (is_forwarded(judgement.verdict))
-      end.handle_packet({judgement.output, judgement.flow, 0, judgement.verdict});
+      forwarder->handle_packet({judgement.output, judgement.flow, 0, judgement.verdict}, Clock::now());
   }
 
   bool add_flow(const packet::Flow& flow) override { return filter.tables().add_flow(flow); }
@@ -81,15 +86,19 @@ class Site : public Edge {
   void set_keys(filter::GatewaySlot, const filter::CookieKeys&,
                 std::span<const filter::CookieKeys>) override {}
   void set_doors(const Endpoint&, const std::optional<Doors>&) override {}
-  void send(ByteView, Link) override {}
+  void send(const packet::Flow&, ByteView, flows::Link) override {}
+  void reset_recent(RunId) override {}
 
   node::Node node;
-  filter::NativeFilter filter{filter::table_sizes(node.config())};
-  SiteEnd end{node.loop(), node.mesh(), node.config(), *this, [](const Arrival&) {}};
+  filter::NativeFilter filter{filter::table_sizes(node.config(), *node.config().machines()[0])};
+  std::optional<mesh::UdpLane> lane;
+  std::optional<SiteEnd> end;
+  Forwarder* forwarder = nullptr;
 };
 
 void shift(Site& site, std::deque<Gateway>& gateways, const std::vector<node::Node*>& nodes) {
   Random random(1);
+  site.lane->mesh().refresh();
   for (std::uint32_t number = 0; number < kMoved; ++number) {
     site.receive(flow_number(number), number + 5000);
     for (int i = 0; i < kForgedPerMoved; ++i)

@@ -6,8 +6,8 @@
 namespace seawall::bench {
 namespace {
 
-struct Contender {
-  Contender(std::string title, const Demand& demand, const std::function<void(Testbed&)>& start)
+struct Runner {
+  Runner(std::string title, const Demand& demand, const std::function<void(Testbed&)>& start)
       : name(std::move(title)) {
     start(testbed);
     clients.emplace(testbed.clients(), demand, testbed.authority());
@@ -44,12 +44,12 @@ void compare_hot_connections(Figures& figures, const Options& options, size_t re
                              size_t answer_bytes) {
   const Demand demand{
       .processes = 2, .connections = 256, .request_bytes = request_bytes, .answer_bytes = answer_bytes};
-  Contender ours("Seawall", demand, [&](Testbed& it) { it.start_seawall(options.program, {}); });
-  Contender peer("wireguard-go and HAProxy", demand,
-                 [](Testbed& it) { it.start_behind_wireguard(Peer::haproxy); });
-  Contender limit("HAProxy alone", demand, [](Testbed& it) { it.start_alone(Peer::haproxy); });
+  Runner ours("Seawall", demand, [&](Testbed& it) { it.start_seawall(options.program, {}); });
+  Runner peer("wireguard-go and HAProxy", demand,
+              [](Testbed& it) { it.start_behind_wireguard(Peer::haproxy); });
+  Runner limit("HAProxy alone", demand, [](Testbed& it) { it.start_alone(Peer::haproxy); });
   for (int round = 0; round < 5; ++round) {
-    for (Contender* contender : {&ours, &peer, &limit}) contender->take_turn(options.spell);
+    for (Runner* runner : {&ours, &peer, &limit}) runner->take_turn(options.spell);
   }
   limit.median_rate();
   figures.at_least(fmt::format("TLS requests a core, {} B up and {} B down, times wireguard-go and HAProxy",

@@ -1,6 +1,5 @@
 #include "bench/gateway/load.hpp"
 
-#include <openssl/ssl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
@@ -15,8 +14,7 @@
 #include "base/asio_address.hpp"
 #include "base/error.hpp"
 #include "base/random.hpp"
-#include "proxy/http/parser.hpp"
-#include "proxy/io/stream.hpp"
+#include "bench/gateway/https_client.hpp"
 
 namespace seawall::bench {
 
@@ -30,7 +28,7 @@ constexpr Duration kBucket = 50us;
 constexpr size_t kBuckets = 100'000;
 
 struct Clients::Board {
-  std::atomic<std::uint64_t> connected, open, right, refused, broken, wrong;
+  std::atomic<std::uint64_t> connected, open, offered, right, refused, broken, wrong;
   std::atomic<bool> asking;
   std::atomic<double> rate;
   std::array<std::atomic<std::uint32_t>, kBuckets> waits;
@@ -88,11 +86,8 @@ void* shared_memory(size_t bytes) {
 /// One process's share of the clients.
 class Crowd {
  public:
-  Crowd(Clients::Board& board, const Demand& demand, int index, const std::string& authority)
-      : board_(board),
-        demand_(demand),
-        index_(index),
-        tls_(proxy::TlsContext::for_application(kServiceName, authority)) {}
+  Crowd(Clients::Board& board, const Demand& demand, int index, const Path& authority)
+      : board_(board), demand_(demand), index_(index), tls_(authority, kServiceName) {}
 
   [[noreturn]] void run() {
     const size_t count = (demand_.connections + demand_.processes - 1 - index_) / demand_.processes;
@@ -106,12 +101,18 @@ class Crowd {
     }
     Instant last = Clock::now();
     double due = demand_.rate > 0 ? 0 : count;
+    double rate = board_.rate;
     for (std::uint64_t asked = 0;; take_turn(asked + 1 <= due ? 0ms : 1ms)) {
+      if (std::exchange(rate, board_.rate) != rate) {  // a step inherits no backlog
+        due = asked;
+        for (Client& client : clients_) client.owed = 0;
+      }
       const Instant now = Clock::now();
-      due += to_seconds(now - std::exchange(last, now)) * board_.rate / demand_.processes;
+      due += to_seconds(now - std::exchange(last, now)) * rate / demand_.processes;
       for (const auto end = std::min<std::uint64_t>(due, asked + kBegunPerTurn); asked < end; ++asked) {
         Client& client = clients_[demand_.rate > 0 ? random_() % count : asked];
         ++client.owed;
+        ++board_.offered;
         client.fiber.wake();
       }
     }
@@ -150,12 +151,9 @@ class Crowd {
     return fd;
   }
 
-  Task<bool> connect_once(Client& client, size_t number, std::optional<proxy::Stream>& stream) {
-    proxy::TlsSession session = tls_.new_session();
-    SSL_set1_groups_list(session.get(), "X25519");  // as browsers and SDKs offer
-    stream.emplace(poller_, dial(number), std::move(session));
-    stream->attach(&client.fiber);
-    if (co_await stream->handshake(Clock::now() + 5s) != Io::done) stream.reset();
+  Task<bool> connect_once(Client& client, size_t number, std::optional<HttpsClient>& stream) {
+    stream.emplace(poller_, client.fiber, dial(number), tls_);
+    if (!co_await stream->connect(Clock::now() + 5s)) stream.reset();
     board_.open += stream.has_value();
     co_return stream.has_value();
   }
@@ -163,7 +161,7 @@ class Crowd {
   /// A client that is told to close connects again for its next request, and if it cannot, all that it has to
   /// ask is refused.
   Task<> live(Client& client, size_t number) {
-    std::optional<proxy::Stream> stream;
+    std::optional<HttpsClient> stream;
     // A gateway drops connections that are never used.
     while (!co_await connect_once(client, number, stream) || !co_await ask(stream, false)) {
       close(stream);
@@ -184,13 +182,13 @@ class Crowd {
     }
   }
 
-  void close(std::optional<proxy::Stream>& stream) {
+  void close(std::optional<HttpsClient>& stream) {
     board_.open -= stream.has_value();
     stream.reset();
   }
 
   /// Whether the answer was the right one.
-  Task<bool> ask(std::optional<proxy::Stream>& stream, bool keyed) {
+  Task<bool> ask(std::optional<HttpsClient>& stream, bool keyed) {
     const std::string number = fmt::format("{:016x}", random_());
     const std::string request = fmt::format(
         "POST /{} HTTP/1.1\r\nHost: {}\r\nAuthorization: Bearer sk_bench\r\nContent-Type: "
@@ -200,7 +198,7 @@ class Crowd {
         demand_.request_bytes, padded(number, demand_.request_bytes));
     const Instant began = Clock::now();
     Parser answer = Parser::for_answer("POST");
-    if (co_await stream->send(request, 1min) != Io::done || !co_await read_message(*stream, answer)) {
+    if (!co_await stream->ask(request, answer)) {
       ++board_.broken;
       close(stream);
       co_return false;
@@ -211,6 +209,8 @@ class Crowd {
         answer.head().status == 200 && answer.body() == padded(number, demand_.answer_bytes);
     if (is_right || refused) {
       ++(refused ? board_.refused : board_.right);
+    } else if (answer.head().status == 502 || answer.head().status == 504) {
+      ++board_.broken;
     } else if (board_.wrong++ == 0) {
       fmt::print(stderr, "the first wrong answer: {:.200}\n", answer.body());
     }
@@ -221,7 +221,7 @@ class Crowd {
   Clients::Board& board_;
   Demand demand_;
   int index_;
-  proxy::TlsContext tls_;
+  lab::traffic::tls::Context tls_;
   proxy::Poller poller_;
   std::deque<Client> clients_;
   int connecting_ = 0;
@@ -274,7 +274,7 @@ void run_application() {
   }
 }
 
-Clients::Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority)
+Clients::Clients(const NetworkNamespace& network, const Demand& demand, const Path& authority)
     : board_(new(shared_memory(sizeof(Board))) Board()) {
   set_rate(demand.rate);
   for (int index = 0; index < demand.processes; ++index) {
@@ -313,12 +313,13 @@ void Clients::pause() const {
 
 Tally Clients::measure(Duration length) {
   for (auto& count : board_->waits) count = 0;
-  board_->right = board_->refused = board_->broken = 0;
+  board_->offered = board_->right = board_->refused = board_->broken = 0;
   const Instant began = Clock::now();
   std::this_thread::sleep_for(length);
   Tally tally{board_->right, board_->refused, board_->broken, board_->wrong,
               to_seconds(Clock::now() - began)};
   tally.connections = open();
+  tally.offered = board_->offered;
   // A client that is refused at the SYN has no wait, so there are fewer of these than outcomes.
   std::vector<double> waited_up_to(board_->waits.begin(), board_->waits.end());
   std::partial_sum(waited_up_to.begin(), waited_up_to.end(), waited_up_to.begin());

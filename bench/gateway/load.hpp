@@ -4,6 +4,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/files.hpp"
 #include "base/network_namespace.hpp"
 #include "base/time.hpp"
 #include "bench/gateway/ladder.hpp"
@@ -15,8 +16,10 @@ constexpr const char* kServiceName = "pay.example";
 constexpr const char* kApplication = "10.0.0.250:8080";
 
 /// Within the usual limit of 20,000 descriptors, with room for an uneven spread and for other sockets.
+constexpr size_t kConnectionsPerProcess = 13'500;
+
 inline int processes_to_hold(size_t connections) {
-  return static_cast<int>(connections / 13'500 + 1);
+  return static_cast<int>(connections / kConnectionsPerProcess + 1);
 }
 
 /// Forked children, which end with this.
@@ -51,7 +54,7 @@ struct Demand {
 class Clients {
  public:
   /// Returns once all are connected and have had one answer.
-  Clients(const NetworkNamespace& network, const Demand& demand, const std::string& authority);
+  Clients(const NetworkNamespace& network, const Demand& demand, const Path& authority);
   ~Clients();
 
   void start_asking();

@@ -9,16 +9,23 @@
 
 int main(int argc, char** argv) {
   using namespace seawall;
-  std::string only;
+  std::set<std::string> only;
   int seconds = 2;
+  int hold_seconds = 300;
   bench::Options options{std::filesystem::read_symlink("/proc/self/exe").replace_filename("seawall")};
-  CLI::App app("Measures the gateway. The full size of one origin is --connections 1300000 --rate 120000.");
-  app.add_option("--only", only)->check(CLI::IsMember({"small", "large", "mission", "origin"}));
+  CLI::App app("Measures the gateway beside its peers. Each part takes the size that fits the machine.");
+  app.add_option("--only", only, "Some of the parts, with commas between")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"small", "large", "cost", "latency", "overload", "mission", "scaling", "origin",
+                             "idle", "connect"}));
   app.add_option("--program", options.program, "The seawall to measure")->check(CLI::ExistingFile);
-  app.add_option("--seconds", seconds, "The length of a spell; a step of the last two parts runs for three")
+  app.add_option("--seconds", seconds,
+                 "The length of a spell; a step settles for one and is measured for three")
       ->check(CLI::Range(1, 60));
+  app.add_option("--hold", hold_seconds, "For how many seconds the origin is loaded")
+      ->check(CLI::Range(10, 3600));
   app.add_option("--connections", options.connections)->check(CLI::Range(1000, 2'000'000));
-  app.add_option("--rate", options.rate, "The mission's first step, or the origin's last")
+  app.add_option("--rate", options.rate, "Requests a second: a ladder's first step, or the whole load")
       ->check(CLI::Range(1, 500'000));
   app.add_option("--keyed", options.keyed);
   app.add_option("--sites", options.sites)->check(CLI::Range(1, 64));
@@ -28,6 +35,7 @@ int main(int argc, char** argv) {
       ->check(CLI::Range(1, CPU_SETSIZE));
   CLI11_PARSE(app, argc, argv);
   options.spell = seconds * 1s;
+  options.hold = hold_seconds * 1s;
 
   try {
     // wireguard-go keeps its sockets in /run, so this process gets a private one.
@@ -35,10 +43,19 @@ int main(int argc, char** argv) {
     check_errno(mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr), "make mounts private");
     check_errno(mount("run", "/run", "tmpfs", 0, nullptr), "mount /run");
     bench::Figures figures;
-    if (only.empty() || only == "small") bench::compare_hot_connections(figures, options, 400, 600);
-    if (only.empty() || only == "large") bench::compare_hot_connections(figures, options, 4000, 16'000);
-    if (only.empty() || only == "mission") bench::compare_mission(figures, options);
-    if (only.empty() || only == "origin") bench::load_one_origin(figures, options);
+    const auto wants = [&](const char* part) { return only.empty() || only.contains(part); };
+    if (wants("small")) bench::compare_hot_connections(figures, options, 400, 600);
+    if (wants("large")) bench::compare_hot_connections(figures, options, 4000, 16'000);
+    if (wants("idle")) bench::compare_idle_connections(figures, options);
+    if (wants("connect")) bench::compare_new_connections(figures, options);
+    std::set<std::string> at_limit;
+    for (const char* part : {"cost", "latency", "overload"}) {
+      if (wants(part)) at_limit.insert(part);
+    }
+    if (!at_limit.empty()) bench::compare_at_limit(figures, options, at_limit);
+    if (wants("mission")) bench::compare_other_peers(figures, options);
+    if (wants("scaling")) bench::compare_scaling(figures, options);
+    if (wants("origin")) bench::compare_one_origin(figures, options);
     figures.print();
   } catch (const std::exception& error) {
     fmt::print(stderr, "{}\n", error.what());

@@ -31,19 +31,6 @@ Measured measure(const std::string& name, const Testbed& testbed, Clients& clien
   return measured;
 }
 
-Step find_limit(const std::string& name, const Testbed& testbed, Clients& clients,
-                const std::vector<double>& rates, Duration spell) {
-  Step step = climb(rates, [&](double rate) {
-    clients.set_rate(rate);
-    clients.start_asking();
-    std::this_thread::sleep_for(spell);
-    return measure(fmt::format("{}, {:.0f} offered", name, rate), testbed, clients, 3 * spell);
-  });
-  if (!step.is_carried)
-    fmt::print(stderr, "{}: even the first step was too much; its figures follow\n", name);
-  return step;
-}
-
 int own_core_count() {
   const cpu_set_t cores = own_cores();
   return CPU_COUNT(&cores);

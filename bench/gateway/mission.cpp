@@ -1,85 +1,79 @@
-// Each contender in turn gets the same cores and the same clients, and is measured at the most that it
-// carries. Its cost is all that runs at origins, Seawall's voters included. What runs at sites is printed
-// beside that.
-#include <cmath>
-
-#include "bench/gateway/parts.hpp"
+// Figures that are taken at the most that a contender carries.
+#include "bench/gateway/contest.hpp"
 
 namespace seawall::bench {
 namespace {
 
-constexpr size_t kConnections = 150'000;
-constexpr int kSites = 60;
-constexpr int kRequestsPerConnection = 23;
-constexpr Duration kClaim = 110ms;
+Step limit_of(const Shape& shape, const Contender& contender) {
+  return Trial(shape, contender).find_limit();
+}
 
-struct Result {
-  Tally tally;
-  double origin_us = 0;
-};
-
-class Contest {
- public:
-  explicit Contest(const Options& options)
-      : options_(options),
-        aside_(cores_),
-        demand_{.sites = Options::or_else(options.sites, kSites),
-                .connections = Options::or_else(options.connections, kConnections),
-                .rate = Options::or_else(options.rate, 1000.0 * cores_),
-                .keyed = options.keyed,
-                .requests_per_connection = kRequestsPerConnection} {
-    demand_.processes = std::max(3 * cores_, processes_to_hold(demand_.connections));
-    // No core carries 64 times the first step.
-    for (int step = 0; step <= 18; ++step) rates_.push_back(demand_.rate * std::exp2(step / 3.0));
+struct AtLimit {
+  AtLimit(const Shape& shape, const Contender& contender, const std::set<std::string>& wanted) {
+    limit = limit_of(shape, contender);
+    if (!wanted.contains("latency") && !wanted.contains("overload")) return;
+    // Afresh, since the search has overloaded it, and the clients that it shed would still be coming back.
+    Trial trial(shape, contender);
+    const double peak = limit.tally.rate();
+    if (wanted.contains("latency")) p99_ms = trial.offer(0.7 * peak).tally.wait_p99_ms;
+    if (!wanted.contains("overload")) return;
+    trial.offer(2 * peak);  // queues hide an overload at first
+    share_of_peak = trial.go_on_for(5 * shape.spell).tally.rate() / peak;
   }
 
-  Result enter(const std::string& name, const std::function<void(Testbed&)>& start) const {
-    Testbed testbed({demand_.sites, cores_, demand_.connections, aside_.cores()});
-    start(testbed);
-    Clients clients(testbed.clients(), demand_, testbed.authority());
-    const Step step = find_limit(name, testbed, clients, rates_, options_.spell);
-    Result result{step.tally};
-    for (const auto& [kind, us] : step.cpu_us) result.origin_us += Testbed::is_at_origin(kind) ? us : 0;
-    fmt::print(stderr, "{} on {} cores: {:.0f} requests/s over {} connections, at {:.0f} µs each\n", name,
-               cores_, step.tally.rate(), step.tally.connections, result.origin_us);
-    return result;
-  }
-
-  [[nodiscard]] int cores() const { return cores_; }
-
- private:
-  const Options& options_;
-  /// Clients, sites and the application need several times the CPU of the quickest server.
-  int cores_ = Options::or_else(options_.server_cores, std::max(1, own_core_count() / 8));
-  CoresAside aside_;
-  Demand demand_;
-  std::vector<double> rates_;
+  Step limit;
+  double p99_ms = 0;
+  double share_of_peak = 0;
 };
 
 }  // namespace
 
-void compare_mission(Figures& figures, const Options& options) {
-  const Contest contest(options);
-  const Result nginx = contest.enter("nginx alone", [](Testbed& it) { it.start_alone(Peer::nginx); });
-  const Result haproxy = contest.enter("HAProxy alone", [](Testbed& it) { it.start_alone(Peer::haproxy); });
-  const bool nginx_wins = nginx.origin_us <= haproxy.origin_us;
-  const std::string tunnelled_name = nginx_wins ? "nginx behind wireguard-go" : "HAProxy behind wireguard-go";
-  const Result tunnelled = contest.enter(tunnelled_name, [&](Testbed& it) {
-    it.start_behind_wireguard(nginx_wins ? Peer::nginx : Peer::haproxy);
-  });
-  const Result ours = contest.enter("Seawall", [&](Testbed& it) {
-    it.start_seawall(options.program,
-                     {.origins = 3, .gateways = Options::or_else(options.gateways, 1), .claim = kClaim});
-  });
+void compare_at_limit(Figures& figures, const Options& options, const std::set<std::string>& wanted) {
+  const Shape shape(options, Shape::usual_cores(options));
+  const AtLimit nginx(shape, Contender::alone(Peer::nginx), wanted);
+  const AtLimit ours(shape, Contender::seawall(options), wanted);
+  if (wanted.contains("cost")) {
+    figures.at_least("mission shape: keyed requests/s a gateway core", ours.limit.tally.rate() / shape.cores,
+                     120'000 / 18.0);
+    figures.at_most("mission shape: CPU a request, times nginx alone",
+                    origin_cpu_us(ours.limit) / origin_cpu_us(nginx.limit), 1.25);
+  }
+  if (wanted.contains("latency")) {
+    figures.at_most(
+        fmt::format("mission shape: p99 in ms beyond the claim, at 70% load (nginx: {:.1f})", nginx.p99_ms),
+        ours.p99_ms - (options.keyed ? to_milliseconds(kClaimRoundTrip) : 0), 25);
+  }
+  if (wanted.contains("overload")) {
+    figures.at_least(
+        fmt::format("mission shape: share of the peak answered at twice the load (nginx: {:.2f})",
+                    nginx.share_of_peak),
+        ours.share_of_peak, 0.9);
+  }
+}
 
-  figures.at_least("mission shape: connections", ours.tally.connections, 140'000);
-  figures.at_least("mission shape: keyed requests/s a gateway core", ours.tally.rate() / contest.cores(),
-                   120'000 / 18.0);
-  figures.at_most("mission shape: CPU a request, times nginx alone", ours.origin_us / nginx.origin_us, 1.25);
-  figures.at_most("mission shape: CPU a request, times HAProxy alone", ours.origin_us / haproxy.origin_us,
-                  1.25);
-  figures.at_most("mission shape: CPU a request, times " + tunnelled_name,
-                  ours.origin_us / tunnelled.origin_us, 0.5);
+void compare_other_peers(Figures& figures, const Options& options) {
+  const Shape shape(options, Shape::usual_cores(options));
+  const double ours = origin_cpu_us(limit_of(shape, Contender::seawall(options)));
+  for (const auto& [peer, target] : {std::pair(Contender::alone(Peer::haproxy), 1.25),
+                                     std::pair(Contender::behind_wireguard(Peer::nginx), 0.5)})
+    figures.at_most("mission shape: CPU a request, times " + peer.name,
+                    ours / origin_cpu_us(limit_of(shape, peer)), target);
+}
+
+// Where nginx falls short too, the machine has too few cores left for the clients and the sites.
+void compare_scaling(Figures& figures, const Options& options) {
+  const int many = Options::or_else(options.server_cores, std::clamp(own_core_count() * 3 / 8, 1, 12));
+  const int few = many >= 6 ? 2 : 1;
+  const auto share_of_linear = [&](const Contender& contender) {
+    const double each = limit_of({options, few}, contender).tally.rate() / few;
+    Shape large(options, many);
+    large.demand.rate = 0.4 * each * many;
+    return limit_of(large, contender).tally.rate() / many / each;
+  };
+  const double nginx = share_of_linear(Contender::alone(Peer::nginx));
+  figures.at_least(
+      fmt::format("one gateway from {} cores to {}: share of linear (nginx: {:.2f})", few, many, nginx),
+      share_of_linear(Contender::seawall(options)), 0.85);
 }
 
 }  // namespace seawall::bench

@@ -1,7 +1,9 @@
-// The three benchmarks of bench-gateway, and what they share.
+// The benchmarks of bench-gateway, and what they share.
 #pragma once
 
 #include <sched.h>
+
+#include <set>
 
 #include "bench/figures.hpp"
 #include "bench/gateway/testbed.hpp"
@@ -12,6 +14,7 @@ namespace seawall::bench {
 struct Options {
   Path program;
   Duration spell{};
+  Duration hold = 5min;
   size_t connections = 0;
   double rate = 0;
   bool keyed = true;
@@ -28,16 +31,20 @@ struct Options {
 /// A few connections that ask as fast as they can, so that all is in the caches.
 void compare_hot_connections(Figures& figures, const Options& options, size_t request_bytes,
                              size_t answer_bytes);
-/// As many connections and requests as the machine can hold, with nothing else of the mission.
-void load_one_origin(Figures& figures, const Options& options);
-/// The mission's shape, beside its peers.
-void compare_mission(Figures& figures, const Options& options);
+/// In the mission's shape and on one ladder: the cost at the most that is carried, the wait at 70% of that,
+/// and what is answered of twice as much. `wanted` names some of "cost", "latency" and "overload".
+void compare_at_limit(Figures& figures, const Options& options, const std::set<std::string>& wanted);
+/// The cost beside HAProxy, and beside a peer behind wireguard-go.
+void compare_other_peers(Figures& figures, const Options& options);
+/// The most that is carried on few cores and on many.
+void compare_scaling(Figures& figures, const Options& options);
+/// The mission's busiest origin for minutes on end, or the part of it that fits the machine.
+void compare_one_origin(Figures& figures, const Options& options);
+void compare_idle_connections(Figures& figures, const Options& options);
+void compare_new_connections(Figures& figures, const Options& options);
 
 /// Prints a line about it. Throws if any answer is wrong.
 Measured measure(const std::string& name, const Testbed& testbed, Clients& clients, Duration length);
-/// Climbs with real clients, each step for three spells after one to settle.
-Step find_limit(const std::string& name, const Testbed& testbed, Clients& clients,
-                const std::vector<double>& rates, Duration spell);
 
 int own_core_count();
 

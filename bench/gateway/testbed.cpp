@@ -1,5 +1,6 @@
 #include "bench/gateway/testbed.hpp"
 
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -13,12 +14,37 @@ std::string gateway_name(int origin, int gateway) {
   return fmt::format("gateway-{}-{}", origin, gateway);
 }
 
+/// The kernel's objects behind one idle socket that epoll watches.
+double kernel_bytes_per_socket() {
+  const std::set<std::string> caches = {"TCP", "sock_inode_cache", "dentry", "filp"};
+  constexpr double kEpollAndPortBytes = 320;  // these share general caches
+  double bytes = kEpollAndPortBytes;
+  std::istringstream lines(read_file("/proc/slabinfo"));
+  for (std::string line; std::getline(lines, line);) {
+    std::string name;
+    double active = 0;
+    double total = 0;
+    double size = 0;
+    if (std::istringstream(line) >> name >> active >> total >> size && caches.contains(name)) bytes += size;
+  }
+  return bytes;
+}
+
+/// Anonymous and shared memory, the latter divided among those that map it.
+double own_bytes(pid_t pid) {
+  const std::string text = read_file(fmt::format("/proc/{}/smaps_rollup", pid));
+  const auto kib = [&](std::string_view key) { return std::stod(text.substr(text.find(key) + key.size())); };
+  return 1024 * (kib("Pss_Anon:") + kib("Pss_Shmem:"));
+}
+
 }  // namespace
 
 Testbed::Testbed(const Size& size) : size_(size) {
   write_file(folder_.path() / "service.pem", identity_.certificate + identity_.key);
+  write_file(authority(), identity_.certificate);
   clients_.configure({"route add local 100.64.0.0/10 dev lo"});
   origin_.configure({"address add 10.0.0.250/24 dev lo"});
+  origin_.set("ipv4/tcp_tw_reuse", "1");  // or one overloaded step leaves nginx no port for the next
   for (int i = 0; i < size.application_processes; ++i) helpers_.start(origin_, run_application);
 }
 
@@ -93,14 +119,16 @@ void Testbed::start_server(const std::string& kind, Command command) {
 }
 
 std::string Testbed::describe(Mesh mesh) const {
-  const int fewest_workers = size_.connections > 0 ? 2 : 1;
-  const int workers = std::max(fewest_workers, processes_to_hold(size_.connections / mesh.gateways));
+  const int cores = size_.server_cores ? CPU_COUNT(&*size_.server_cores) : 1;
+  const int workers = (cores + mesh.gateways - 1) / mesh.gateways;
   std::string text = fmt::format(
       "name = 'bench'\nasn = 64512\nprefixes = ['203.0.113.0/24']\n"
-      "ports = {{ controller_http = 0, gateway_http = 0, site_http = 0 }}\ngateway = {{ workers = {} }}\n"
+      "ports = {{ controller_http = 0, gateway_http = 0, site_http = 0 }}\ngateway = {{ workers = {}, "
+      "max_connections = {} }}\n"
       "service = [{{ name = 'pay', address = '{}', certificate = '{pem}', key = '{pem}' }}]\n"
       "controller = [{{ name = 'controller', address = '10.0.0.240' }}]\n",
-      workers, kServiceAddress, fmt::arg("pem", (folder_.path() / "service.pem").string()));
+      workers, std::max<size_t>(size_.connections / mesh.gateways * 5 / 4, 20'000), kServiceAddress,
+      fmt::arg("pem", (folder_.path() / "service.pem").string()));
   for (size_t i = 0; i < sites_.size(); ++i) {
     text += fmt::format(
         "[[site]]\nname = 'site-{0}'\naddress = '10.1.{0}.1'\ncapacity_gbps = 100\n[[site.neighbour]]\nname "
@@ -152,9 +180,9 @@ std::multimap<std::string, pid_t> Testbed::pids() const {
   std::multimap<std::string, pid_t> pids;
   for (const auto& [kind, process] : processes_) {
     pids.emplace(kind, process.pid());
-    if (kind != "gateway") continue;
+    if (kind != "gateway" && kind != "voter") continue;
     std::istringstream children(read_file(fmt::format("/proc/{0}/task/{0}/children", process.pid())));
-    for (pid_t child = 0; children >> child;) pids.emplace("worker", child);
+    for (pid_t child = 0; children >> child;) pids.emplace(kind == "gateway" ? "worker" : kind, child);
   }
   return pids;
 }
@@ -171,12 +199,16 @@ std::map<std::string, double> Testbed::cpu_seconds() const {
   return seconds;
 }
 
-double Testbed::gateway_memory_bytes() const {
-  double bytes = 0;
+Testbed::Memory Testbed::server_memory() const {
+  Memory memory;
+  const double socket_bytes = kernel_bytes_per_socket();
   for (const auto& [kind, pid] : pids()) {
-    if (kind == "gateway" || kind == "worker") bytes += test::resident_bytes(pid);
+    if (!is_at_origin(kind) || kind == "voter") continue;
+    memory.user_bytes += own_bytes(pid);
+    const std::filesystem::directory_iterator descriptors(fmt::format("/proc/{}/fd", pid));
+    memory.kernel_bytes += socket_bytes * std::distance(begin(descriptors), end(descriptors));
   }
-  return bytes;
+  return memory;
 }
 
 }  // namespace seawall::bench

@@ -45,13 +45,17 @@ class Testbed {
   void start_alone(Peer peer);
 
   [[nodiscard]] const NetworkNamespace& clients() const { return clients_; }
-  [[nodiscard]] const std::string& authority() const { return identity_.certificate; }
+  [[nodiscard]] Path authority() const { return folder_.path() / "authority.pem"; }
 
   /// User and system time so far, by kind of process: "site", "gateway", "worker", "voter" and so on.
   [[nodiscard]] std::map<std::string, double> cpu_seconds() const;
   static bool is_at_origin(const std::string& kind) { return kind != "site" && kind != "controller"; }
-  /// Resident anonymous memory of the serving gateways and their workers.
-  [[nodiscard]] double gateway_memory_bytes() const;
+  /// What the serving gateways or the peer hold: their own memory, and the kernel's for their sockets.
+  struct Memory {
+    double user_bytes = 0;
+    double kernel_bytes = 0;
+  };
+  [[nodiscard]] Memory server_memory() const;
 
  private:
   static void join(const NetworkNamespace& near, const std::string& near_name, const NetworkNamespace& far,

@@ -35,7 +35,7 @@ http {{
   access_log off;
   keepalive_timeout 1h;
   keepalive_requests 1000000000;
-  upstream application {{ server {2}; keepalive 1000; keepalive_requests 1000000000; }}
+  upstream application {{ server {2}; keepalive 4000; keepalive_requests 1000000000; }}
   server {{
     listen {0}:443 ssl reuseport backlog=4096;
     ssl_protocols TLSv1.3;

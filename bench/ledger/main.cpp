@@ -51,7 +51,7 @@ int usable_cores() {
 }
 
 Result measure(double rps, double seconds, int width) {
-  bench::Testbed mesh(width, true);
+  bench::Testbed mesh(width);
   const double cpu_before_s = bench::process_cpu_seconds();
 
   const auto count = static_cast<std::uint64_t>(rps / width * seconds);
@@ -80,6 +80,8 @@ void add_store_commands(CLI::App& app, bench::Figures& figures) {
   voters.add_option("--seconds", load.seconds)->check(CLI::Range(1, 86'400));
   voters.add_option("--seats", load.seats)->check(CLI::IsMember({1, 3}));
   voters.add_option("--senders", load.senders)->check(CLI::Range(1, 8));
+  voters.add_option("--owners", load.owners, "Over all senders, and at most 254 at each")
+      ->check(CLI::Range(8, 2000));
   voters.add_option("--retention", load.retention_s)->check(CLI::Range(1, 86'400));
   voters.add_option("--answer-retention", load.answer_retention_s)->check(CLI::Range(1, 86'400));
   voters.add_option("--answer-bytes", load.median_answer_bytes, "Their median")
@@ -108,7 +110,7 @@ void add_store_commands(CLI::App& app, bench::Figures& figures) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  spdlog::set_level(spdlog::level::off);
+  spdlog::set_level(spdlog::level::err);
   // The three origins need 16 cores between them. A smaller machine is offered that part of the target.
   const double part = std::min(1.0, usable_cores() / 16.0);
   double rps = part * kTargetRps * 1.02;
@@ -122,6 +124,9 @@ int main(int argc, char** argv) {
   app.add_option("--upkeep", stored_keys,
                  "Store so many keys, then remove, add and restart voters under the load")
       ->check(CLI::Range(1UL, 2'000'000'000UL));
+  Path second_disk;
+  app.add_option("--second-disk", second_disk, "With --upkeep, a folder for one gateway's ledger")
+      ->check(CLI::ExistingDirectory);
   bench::Figures figures;
   add_store_commands(app, figures);
   CLI11_PARSE(app, argc, argv);
@@ -130,7 +135,7 @@ int main(int argc, char** argv) {
     return 0;
   }
   if (stored_keys > 0) {
-    bench::measure_upkeep(stored_keys, rps, std::max(width, 2));
+    bench::measure_upkeep(stored_keys, rps, std::max(width, 2), second_disk);
     return 0;
   }
 

@@ -54,13 +54,15 @@ void check_and_write(const Path& directory, const Path& witness, double seconds)
   std::fstream notes(witness);
   Random random(store.end());
   for (const Instant stop = Clock::now() + from_seconds(seconds); Clock::now() < stop;) {
+    const Position started = store.end();
     for (std::uint64_t count = 1 + random.below(400); count > 0; --count)
       store.append(std::array{record_for(store.end(), store.append_blob(answer_for(store.end())))});
+    store.finish_commit();
+    if (!(notes.seekp(0) << started << '\n').flush()) throw Error("cannot write {}", witness.string());
     const Position end = store.end();
     store.set_head(std::to_string(end));
     if (end > kKeptKeys) store.expire(end - kKeptKeys, store.read(end - kKeptAnswers, 1)[0].blob);
-    store.commit();
-    if (!(notes.seekp(0) << end << '\n').flush()) throw Error("cannot write {}", witness.string());
+    store.start_commit();
   }
 }
 

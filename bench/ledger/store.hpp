@@ -13,12 +13,14 @@ inline double process_cpu_seconds() {
 double resident_bytes();
 
 struct VoterLoad {
-  double keys_per_s = 330'000;
+  double keys_per_s = 310'000;
   double seconds = 15;
   /// With three, each also reads the others' logs, and two of them store each answer.
   int seats = 1;
-  /// Each can send about 100 MB/s, and takes a core for it.
+  /// Each is a gateway on one thread.
   int senders = 4;
+  /// Over all senders. Each has a lane, and flushes as often as an Owner under load.
+  int owners = 20;
   double retention_s = 8;
   double answer_retention_s = 2;
   /// The mission's answers, compressed to half. 0 stores none.

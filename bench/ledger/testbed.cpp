@@ -5,14 +5,11 @@
 namespace seawall::bench {
 namespace {
 
-ledger::KeyedRequest payment(const std::string& key) {
-  return {"api", key, "", "token", "POST", "/charges", key};
-}
-
-http::Json call(node::Node& node, const std::string& method, const std::string& path) {
+http::Json call(node::Node& node, const std::string& method, const std::string& path,
+                const std::string& fields = {}) {
   std::promise<std::string> body;
   post(node.loop(), [&] {
-    node.api().dispatch({.method = method, .path = path, .may_write = true},
+    node.api().dispatch({.method = method, .path = path, .body = fields, .may_write = true},
                         [&](const http::Response& response) { body.set_value(response.body); });
   });
   return http::Json::parse(body.get_future().get());
@@ -85,24 +82,36 @@ ledger::Decision Gateway::retry(const std::string& key) {
   return decided->get_future().get();
 }
 
-Testbed::Testbed(int width, bool spare_disk)
+Testbed::Testbed(int width, const Path& second_disk)
     : width_(width),
-      spare_disk_(spare_disk),
       files_({.sites = 1,
               .origins = kOrigins,
               .gateways_per_origin = width,
-              .extra_toml = "[ledger]\nretention_s = 86400\n"}),
+              .extra_toml = fmt::format("[ledger]\nretention_s = 86400\nanswer_retention_s = {}\n",
+                                        kAnswerRetention / 1s)}),
       description_(read_file(files_.directories("controller-0").config / "mesh.toml")),
-      controller_(files_.directories("controller-0")),
-      controller_thread_([this] { controller_.node.run(); }),
       gateways_(kOrigins * width) {
-  for (int index = 0; index < kOrigins * width; ++index) start(index);
-  await_rest(60s);
+  if (!second_disk.empty()) second_disk_.emplace(second_disk);
+  start_all();
+}
+
+void Testbed::start_all() {
+  node::Directories controller = files_.directories("controller-0");
+  controller.state = memory_.path() / "controller";
+  for (int index = 0; index < kOrigins * width_; ++index) start(index);
+  controller_.emplace(controller);
+  await_rest(kOrigins * width_, 10min);
+}
+
+void Testbed::stop_all() {
+  controller_.reset();
+  for (auto& gateway : gateways_) gateway.reset();
 }
 
 node::Directories Testbed::directories(int index) const {
   node::Directories directories = files_.directories(fmt::format("gateway-{}", index));
-  if (spare_disk_ && index >= 2 * width_) directories.state = memory_.path() / std::to_string(index);
+  if (index >= 2 * width_) directories.state = memory_.path() / std::to_string(index);
+  if (index == 1 && second_disk_) directories.state = second_disk_->path() / "1";
   return directories;
 }
 
@@ -111,10 +120,13 @@ void Testbed::start(int index, bool with_empty_disk) {
   gateways_.at(index) = std::make_unique<Gateway>(directories(index));
 }
 
-void Testbed::set_listed(int index, bool listed) {
+void Testbed::set_listed(std::string_view name, bool listed) {
   std::string text = description_;
-  const size_t from = text.find(fmt::format("[[origin.gateway]]\nname = 'gateway-{}'", index));
-  if (!listed) text.erase(from, text.find("[[", from + 2) - from);
+  const size_t from = text.rfind("[[", text.find(fmt::format("name = '{}'", name)));
+  size_t end = text.find("[[", from + 2);
+  for (int gateway = 0; gateway < width_ && name.starts_with("origin"); ++gateway)
+    end = text.find("[[", end + 2);
+  if (!listed) text.erase(from, end - from);
   const auto reload = [&](node::Node& node) {
     write_file(node.directories().config / "mesh.toml", text);
     call(node, "POST", "/v1/reload");
@@ -122,20 +134,26 @@ void Testbed::set_listed(int index, bool listed) {
   for (const auto& gateway : gateways_) {
     if (gateway) reload(gateway->node);
   }
-  reload(controller_.node);
+  reload(controller_->node);
 }
 
-void Testbed::await_rest(Duration limit) {
-  const auto is_running = [](const auto& gateway) { return gateway != nullptr; };
+void Testbed::set_retired(std::string_view origin, bool retired) {
+  const http::Json result =
+      call(controller_->node, "POST", retired ? "/v1/ledger/retire" : "/v1/ledger/reinstate",
+           http::Json{{"origin", origin}}.dump());
+  if (result.contains("error")) throw Error("{}", result["error"].dump());
+}
+
+void Testbed::await_rest(int voters, Duration limit) {
   const auto has_all = [](const auto& gateway) { return !gateway || is_ready(gateway->node); };
   // A node that has just been killed takes a moment to be missed.
   for (Instant start = Clock::now(), restless = start; Clock::now() - restless < 1500ms;) {
     if (Clock::now() - start > limit) throw Error("the voters did not come to rest");
     std::this_thread::sleep_for(100ms);
-    const http::Json ledger = call(controller_.node, "GET", "/v1/ledger");
+    const http::Json ledger = call(controller_->node, "GET", "/v1/ledger");
     const auto votes = [](const http::Json& voter) { return voter["voting"] == true; };
     if (ledger.value("moving_ranges", 1) > 0 || !std::ranges::all_of(gateways_, has_all) ||
-        std::ranges::count_if(ledger["voters"], votes) != std::ranges::count_if(gateways_, is_running))
+        std::ranges::count_if(ledger["voters"], votes) != voters)
       restless = Clock::now();
   }
 }

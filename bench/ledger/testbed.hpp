@@ -13,6 +13,10 @@ namespace seawall::bench {
 
 constexpr int kOrigins = 3;
 
+inline ledger::KeyedRequest payment(const std::string& key) {
+  return {"api", key, "", "token", "POST", "/charges", key};
+}
+
 using AnswerFor = std::string (*)(const std::string& key);
 
 struct Load {
@@ -60,32 +64,44 @@ class Gateway {
 
 class Testbed {
  public:
-  /// With `spare_disk`, the third origin keeps its ledger in memory.
-  Testbed(int width, bool spare_disk);
-  ~Testbed() { controller_.node.stop(); }
+  static constexpr Duration kAnswerRetention = 5min;
+
+  /// The third origin and the controller keep their ledgers in memory. With `second_disk`, the second gateway
+  /// keeps its own in that folder.
+  explicit Testbed(int width, const Path& second_disk = {});
 
   Gateway& gateway(int index) { return *gateways_.at(index); }
   void start(int index, bool with_empty_disk = false);
   void kill(int index) { gateways_.at(index).reset(); }
-  /// Takes a gateway out of every node's mesh.toml, or puts it back, and reloads those that run.
-  void set_listed(int index, bool listed);
-  /// Waits until all that run are voting, and nothing is being copied.
-  void await_rest(Duration limit);
+  /// Takes a gateway or an origin out of every node's mesh.toml, or puts it back, and reloads those that run.
+  void set_listed(std::string_view name, bool listed);
+  void set_retired(std::string_view origin, bool retired);
+  /// Waits until so many are voting, and nothing is being copied.
+  void await_rest(int voters, Duration limit);
 
- private:
+  /// Stops every node. The voters stay as they were, since the controller goes first.
+  void stop_all();
+  void start_all();
   [[nodiscard]] node::Directories directories(int index) const;
 
+ private:
+  struct Controller : ledger::LoneController {
+    using LoneController::LoneController;
+    ~Controller() { node.stop(); }
+
+    std::jthread thread{[this] { node.run(); }};
+  };
+
   int width_;
-  bool spare_disk_;
   test::LoopbackMesh files_;
   TempDirectory memory_{"/dev/shm"};
+  std::optional<TempDirectory> second_disk_;
   std::string description_;
-  ledger::LoneController controller_;
-  std::jthread controller_thread_;
+  std::optional<Controller> controller_;
   std::vector<std::unique_ptr<Gateway>> gateways_;
 };
 
 /// Stores so many keys, and then changes the voters in every way while requests go on.
-void measure_upkeep(std::uint64_t stored_keys, double rps, int width);
+void measure_upkeep(std::uint64_t stored_keys, double rps, int width, const Path& second_disk);
 
 }  // namespace seawall::bench

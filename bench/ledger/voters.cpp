@@ -3,7 +3,8 @@
 #include <numeric>
 
 #include "bench/ledger/store.hpp"
-#include "ledger/voter_thread.hpp"
+#include "ledger/owner.hpp"
+#include "ledger/voter_lane.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
@@ -17,91 +18,72 @@ constexpr std::uint64_t kRepeatEvery = 1000;
 constexpr std::uint64_t kRepeatBit = 1ULL << 63;
 constexpr size_t kNoteBytes = 75;
 constexpr size_t kSealBytes = 40;
-constexpr size_t kMaxBatchKeys = 500;
-constexpr size_t kMaxOpenBatches = 100;
+/// As an Owner sends them.
+constexpr size_t kMaxBatchKeys = 32;
+constexpr size_t kMaxOpenBatches = 2500;
+const std::string kFiller(300'000, 'a');
 
-class Seat {
- public:
+struct Seat {
   Seat(const node::Directories& directories, const VoterLoad& load)
       : node(config::Role::gateway, directories),
-        voter(node.self().id, directories.state / "ledger", false,
+        voter(node.lanes().open_lane(mesh::kVoterLane), directories.state / "ledger", false,
               {from_seconds(load.retention_s), from_seconds(load.answer_retention_s)},
-              [this](Letters letters) {
-                post(node.loop(), std::bind_front(&Seat::send, this, std::move(letters)));
-              }) {
-    for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
-      node.mesh().on_receive(
-          topic, [this](const mesh::Peer& from, ByteView bytes) { voter.deliver(from.id, as_text(bytes)); });
-    }
-    node.mesh().on_session([this](const mesh::Peer& peer) { voter.deliver(peer.id, {}); });
-    thread_ = std::jthread([this] { node.run(); });
-  }
+              {.on_roster = [](const Roster&) {}, .on_reach = [](const Letters&) {}}, Roster()) {}
   ~Seat() { node.stop(); }
 
   node::Node node;
-  VoterThread voter;
-
- private:
-  void send(const Letters& letters) {
-    for (const auto& [to, bytes] : letters) {
-      const bool is_page = unwrap(bytes)->kind == Kind::page;
-      node.mesh().send_message(to, is_page ? mesh::Topic::ledger_log : mesh::Topic::ledger, as_bytes(bytes));
-    }
-  }
-
-  std::jthread thread_;
+  VoterLane voter;
+  std::jthread thread{[this] { node.run(); }};
 };
 
-class Sender {
- public:
-  /// Its keys are numbered from `first`.
-  Sender(const node::Directories& directories, const VoterLoad& load, std::uint64_t first)
-      : node(config::Role::gateway, directories), load_(load), first_(first) {
-    load_.keys_per_s /= load.senders;
-    for (std::uint32_t& size : answer_sizes_)
-      size = kSealBytes + std::min(load.median_answer_bytes * std::exp(1.411 * random_.normal()), 250'000.0);
-    node.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer&, ByteView bytes) {
-      handle_reply(unwrap(as_text(bytes))->body);
-    });
-  }
-
-  void run(const Term& term) {
-    term_ = term;
-    start_ = Clock::now();
-    cpu_s = -thread_cpu_seconds();
-    const Ticker ticker(node.loop(), 2ms, [&](Instant now) {
-      send_due(now);
-      if (now - start_ >= from_seconds(load_.seconds)) node.stop();
-    });
-    node.run();
-    cpu_s += thread_cpu_seconds();
-  }
-
-  node::Node node;
-  double cpu_s = 0;
+/// What the owners of one thread have seen.
+struct Tally {
   std::atomic<std::uint64_t> yeses = 0;
   std::uint64_t wrong_votes = 0;
   std::vector<float> waits_ms;
+};
 
- private:
+/// Stands for an Owner, on a lane of its own.
+class Claimant {
+ public:
+  /// `index` is unique.
+  Claimant(Loop& loop, mesh::LaneAccess access, const VoterLoad& load, std::uint64_t index, Tally& tally)
+      : lane(loop, std::move(access)), load_(load), run_(index + 1), tally_(tally), random_(run_) {
+    load_.keys_per_s /= load.owners;
+    for (std::uint32_t& size : answer_sizes_)
+      size = kSealBytes + std::min(load.median_answer_bytes * std::exp(1.411 * random_.normal()), 250'000.0);
+    lane.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer&, ByteView bytes) {
+      if (const Envelope got = *unwrap(as_text(bytes)); got.kind == Kind::reply) handle_reply(got.body);
+    });
+  }
+
+  void start(const Term& term, Instant now) {
+    term_ = term;
+    start_ = now;
+  }
+
   /// Open loop: a batch's wait counts from when its first key was due.
   void send_due(Instant now) {
     const double due = to_seconds(now - start_) * load_.keys_per_s;
-    while (claimed_ + 1 <= due && due_times_.size() < kMaxOpenBatches * term_.members.size()) {
-      sent_.emplace_back(now, claimed_);
+    const size_t most_open = std::max<size_t>(kMaxOpenBatches / load_.owners, 16) * term_.members.size();
+    while (claimed_ + 1 <= due && due_times_.size() < most_open) {
+      if (sent_.empty() || now - sent_.back().first > 100ms) sent_.emplace_back(now, claimed_);
       while (now - sent_.front().first > from_seconds(0.7 * load_.retention_s)) sent_.pop_front();
       const std::uint64_t claims_end = std::min<std::uint64_t>(due, claimed_ + kMaxBatchKeys);
       const std::uint64_t lag = to_seconds(kApplicationTime) * load_.keys_per_s;
-      const std::uint64_t outcomes_end = claims_end - std::min(claims_end, lag);
+      const std::uint64_t outcomes_end = std::min(claimed_, claims_end - std::min(claims_end, lag));
       for (size_t seat = 0; seat < term_.members.size(); ++seat) send(seat, outcomes_end, claims_end);
       claimed_ = claims_end;
       settled_ = outcomes_end;
     }
   }
 
+  mesh::UdpLane lane;
+
+ private:
   [[nodiscard]] Attempt attempt(std::uint64_t number, State state, Request request) const {
-    return {.key = key_number(first_ + number),
-            .owner_run = 1,
+    return {.key = key_number((run_ << 48) + number),
+            .owner_run = run_,
             .number = number,
             .stamp = term_.number,
             .state = state,
@@ -112,51 +94,99 @@ class Sender {
   void send(size_t seat, std::uint64_t outcomes_end, std::uint64_t claims_end) {
     batch_.clear();
     batch_.append(header_for(Kind::batch));
-    put(batch_, BatchHead{++batches_, 1});
+    put(batch_, BatchHead{++batches_, run_});
     for (std::uint64_t number = settled_; number < outcomes_end; ++number) {
       const bool stores = load_.median_answer_bytes > 0 && (load_.seats == 1 || number % 3 != seat);
       put_item(
           batch_, attempt(number, stores ? State::answered : State::answered_elsewhere, Request::update),
-          std::string_view(filler_).substr(0, stores ? answer_sizes_[number % answer_sizes_.size()] : 0));
+          std::string_view(kFiller).substr(0, stores ? answer_sizes_[number % answer_sizes_.size()] : 0));
     }
     for (std::uint64_t number = claimed_; number < claims_end; ++number) {
       put_item(batch_, attempt(number, State::claimed, Request::claim),
-               std::string_view(filler_).substr(0, kNoteBytes));
+               std::string_view(kFiller).substr(0, kNoteBytes));
       if (number % kRepeatEvery != kRepeatEvery - 1) continue;
       const std::uint64_t kept = number - sent_.front().second;
+      if (kept == 0) continue;
       Attempt repeat = attempt(number - random_.below(kept), State::claimed, Request::claim);
       repeat.number = number | kRepeatBit;
       put_item(batch_, repeat);
     }
     due_times_[batches_] = start_ + from_seconds((claimed_ + 1) / load_.keys_per_s);
-    node.mesh().send_message(term_.members[seat].node, mesh::Topic::ledger, as_bytes(batch_));
+    lane.mesh().send_message({term_.members[seat].node, mesh::kVoterLane}, mesh::Topic::ledger,
+                             as_bytes(batch_));
   }
 
   void handle_reply(std::string_view reply) {
     const auto due = due_times_.extract(take<ReplyHead>(reply)->batch.id);
-    waits_ms.push_back(to_milliseconds(Clock::now() - due.mapped()));
+    tally_.waits_ms.push_back(to_milliseconds(Clock::now() - due.mapped()));
     std::uint64_t count = 0;
     while (const auto vote = take<Vote>(reply)) {
       count += vote->kind == Vote::Kind::yes ? 1 : 0;
-      wrong_votes += vote->kind != (vote->number >= kRepeatBit ? Vote::Kind::no : Vote::Kind::yes) ? 1 : 0;
+      tally_.wrong_votes +=
+          vote->kind != (vote->number >= kRepeatBit ? Vote::Kind::no : Vote::Kind::yes) ? 1 : 0;
       for (std::uint32_t rival = 0; rival < vote->rivals; ++rival) take_item(reply);
     }
-    yeses += count;
+    tally_.yeses += count;
   }
 
   Term term_;
   VoterLoad load_;
-  std::uint64_t first_;
+  std::uint64_t run_;
+  Tally& tally_;
   Instant start_;
-  Random random_{1};
+  Random random_;
   std::array<std::uint32_t, 10'007> answer_sizes_{};
-  std::string filler_ = std::string(300'000, 'a');
   std::string batch_;
   std::uint64_t claimed_ = 0;
   std::uint64_t settled_ = 0;
   std::uint64_t batches_ = 0;
   std::deque<std::pair<Instant, std::uint64_t>> sent_;  ///< When, and from which key on. All are still kept.
   std::map<std::uint64_t, Instant> due_times_;
+};
+
+/// A gateway whose owners share one thread, and take their turns to flush.
+class Sender : public Tally {
+ public:
+  Sender(const node::Directories& directories, const VoterLoad& load, int index)
+      : node(config::Role::gateway, directories), seconds_(load.seconds), period_(flush_period(load.owners)) {
+    node.lanes().set_packet_lanes((load.owners - index + load.senders - 1) / load.senders);
+    for (int owner = index; owner < load.owners; owner += load.senders) {
+      owners_.emplace_back(node.loop(), node.lanes().open_lane(mesh::packet_lane(owners_.size())), load,
+                           owner, *this);
+    }
+  }
+
+  bool sees(NodeId voter) {
+    return std::ranges::all_of(owners_, [&](Claimant& one) {
+      return one.lane.mesh().refresh(), one.lane.mesh().find_lane({voter, mesh::kVoterLane}) != nullptr;
+    });
+  }
+
+  void run(const Term& term) {
+    constexpr size_t kTurns = 10;
+    const Instant start = Clock::now();
+    for (Claimant& owner : owners_) owner.start(term, start);
+    cpu_s = -thread_cpu_seconds();
+    size_t turn = 0;
+    const Ticker ticker(node.loop(), period_ / kTurns, [&](Instant now) {
+      const size_t due = (now - start) * kTurns / period_;
+      for (turn = std::max(turn, due - std::min(due, kTurns)); turn < due; ++turn) {
+        for (size_t owner = turn % kTurns; owner < owners_.size(); owner += kTurns)
+          owners_[owner].send_due(now);
+      }
+      if (now - start >= from_seconds(seconds_)) node.stop();
+    });
+    node.run();
+    cpu_s += thread_cpu_seconds();
+  }
+
+  node::Node node;
+  double cpu_s = 0;
+
+ private:
+  double seconds_;
+  Duration period_;
+  std::deque<Claimant> owners_;
 };
 
 }  // namespace
@@ -166,20 +196,21 @@ void measure_voters(const VoterLoad& load, Figures& figures) {
   const auto gateway = [&](int index) { return files.directories(fmt::format("gateway-{}", index)); };
   std::deque<Sender> senders;
   std::vector<node::Node*> nodes;
-  for (std::uint64_t index = 0; std::cmp_less(index, load.senders); ++index)
-    nodes.push_back(&senders.emplace_back(gateway(load.seats + index), load, index << 48).node);
+  nodes.reserve(load.senders);
+  for (int index = 0; index < load.senders; ++index)
+    nodes.push_back(&senders.emplace_back(gateway(load.seats + index), load, index).node);
   std::deque<Seat> seats;
   Term term{{1}, static_cast<size_t>(load.seats / 2 + 1)};
   for (int index = 0; index < load.seats; ++index) {
     const Seat& seat = seats.emplace_back(gateway(index), load);
     const NodeId id = seat.node.self().id;
-    const auto sees_it = [&](node::Node* node) { return node->mesh().find_peer(id) != nullptr; };
-    if (!test::run_until(nodes,
-                         [&] { return std::ranges::all_of(nodes, sees_it) && seat.voter.status().run != 0; }))
+    const auto sees_it = [&](Sender& sender) { return sender.sees(id); };
+    if (!test::run_until(
+            nodes, [&] { return std::ranges::all_of(senders, sees_it) && seat.voter.status().run != 0; }))
       throw Error("a voter did not start");
     term.members.push_back({id, seat.voter.status().run});
   }
-  for (Seat& seat : seats) seat.voter.deliver({}, wrap(Kind::roster, roster_with({{}, {term}})));
+  for (Seat& seat : seats) seat.voter.follow(roster_with({{}, {term}}));
 
   const auto yeses = [&] {
     return std::accumulate(senders.begin(), senders.end(), 0.0,
@@ -187,7 +218,6 @@ void measure_voters(const VoterLoad& load, Figures& figures) {
   };
   double cpu_s = -process_cpu_seconds();
   std::vector<std::jthread> threads;
-  threads.reserve(senders.size());
   threads.reserve(senders.size());
   for (Sender& sender : senders) threads.emplace_back([&] { sender.run(term); });
   for (int minute = 1; minute * 60 <= load.seconds; ++minute) {
@@ -200,6 +230,8 @@ void measure_voters(const VoterLoad& load, Figures& figures) {
   threads.clear();
   cpu_s += process_cpu_seconds();
 
+  if (const std::string error = seats.front().voter.status().disk_error; !error.empty())
+    throw Error("{}", error);
   std::vector<float> waits;
   std::uint64_t wrong_votes = 0;
   for (const Sender& sender : senders) {

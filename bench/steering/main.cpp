@@ -1,4 +1,4 @@
-// Steering in the lab's model, over many seeds. The planner was tuned on seeds below 100.
+// Steering in the lab's model, over many seeds. The planner was tuned on seeds below 200.
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <thread>
@@ -18,9 +18,10 @@ using Values = std::vector<double>;
 
 struct Options {
   int seeds = 24;
-  int first_seed = 101;
+  int first_seed = 301;
   unsigned threads = std::thread::hardware_concurrency();
   std::set<std::string> only;
+  std::string topology;
 };
 
 struct Case {
@@ -29,6 +30,7 @@ struct Case {
   std::vector<scenario::Event> events;
   model::Aids aids;
   int max_seeds = 1000;
+  bool real_graph = false;
   bool alone = false;  ///< One seed at a time, for timing.
 };
 
@@ -42,6 +44,10 @@ Values each(const Outcomes& outcomes, Measure measure) {
 double median(Values values) {
   std::ranges::sort(values);
   return (values[values.size() / 2] + values[(values.size() - 1) / 2]) / 2;
+}
+
+double mean(const Values& values) {
+  return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
 Values difference(Values a, const Values& b) {
@@ -68,7 +74,10 @@ Values changes_between(const Outcomes& outcomes, double from_s, double until_s) 
 
 class Bench {
  public:
-  explicit Bench(Options options) : options_(std::move(options)) {}
+  explicit Bench(Options options) : options_(std::move(options)) {
+    if (!options_.topology.empty())
+      real_graph_ = asmap::parse_relationships(asmap::read_map_file(options_.topology), options_.topology);
+  }
 
   void run() {
     const auto parts = pick_parts<void (Bench::*)()>({{"internet", &Bench::internet},
@@ -79,6 +88,7 @@ class Bench {
                                                       {"overwhelmed", &Bench::overwhelmed},
                                                       {"quiet", &Bench::quiet},
                                                       {"hardships", &Bench::hardships},
+                                                      {"upstream", &Bench::upstream},
                                                       {"rest", &Bench::rest},
                                                       {"size", &Bench::size}},
                                                      options_.only);
@@ -100,7 +110,10 @@ class Bench {
               test::source_path("scenarios/" + played.file + ".toml"), played.overrides);
           scenario.seed = options_.first_seed + index;
           if (!played.events.empty()) scenario.events = played.events;
-          outcomes[index] = run_model(scenario, internet::generate_topology(scenario), policy, played.aids);
+          const internet::Topology topology = played.real_graph
+                                                  ? internet::topology_from(real_graph_, scenario)
+                                                  : internet::generate_topology(scenario);
+          outcomes[index] = run_model(scenario, topology, policy, played.aids);
         }
       });
     }
@@ -209,12 +222,42 @@ class Bench {
     const scenario::Event kill_leader = scenario::parse_event({"kill", "controller:leader", "at_s=27"}, {});
     for (const auto& [name, played] : std::vector<std::pair<std::string, Case>>{
              {"half_wrong_map", {"mission", {"internet.map_error=0.5"}}},
-             {"thin_links", {"mission", {"sites.link_share=0.4"}}},
+             {"other_habits",
+              {"mission",
+               {"internet.exits_per_region=4", "internet.main_provider_share=0.3",
+                "internet.strip_prepend_share=0.1", "internet.hidden_metric_km=3000",
+                "internet.distant_damping_share=0.1", "internet.path_hunting_share=0.3"}}},
              {"moving_flood", {"mission", {"attack.move_every_s=30"}}},
              {"leader_killed", {.file = "mission", .events = {kill_leader}}},
              {"no_map", {.file = "mission", .aids = {.public_map = false}}},
              {"no_sflow", {.file = "mission", .aids = {.neighbour_counters = false}}}}) {
       never_below_static(name, played, play(played), -0.5);
+    }
+  }
+
+  /// With no transit that enforces Flowspec, with a quarter, and with all.
+  void upstream() {
+    const std::vector<std::tuple<std::string, Case, Values>> rows{
+        {"mission", {"mission"}, {98.7, 98.9, 99.5}},
+        {"regional", {"regional"}, {96.6, 96.9, 98}},
+        {"thin_links", {"mission", {"sites.link_share=0.4"}}, {94.2, 95.5, 98}},
+        {"aimed", {"aimed"}, {92.5, 93, 96}},
+        {"real_graph", {.file = "mission", .real_graph = true}, {96.7, 97, 98.5}}};
+    for (const auto& [row, plain, targets] : rows) {
+      if (plain.real_graph && real_graph_.empty()) continue;
+      for (size_t column = 0; const double share : {0.0, 0.25, 1.0}) {
+        Case played = plain;
+        played.overrides.push_back(fmt::format("internet.flowspec_share={}", share));
+        const Outcomes outcomes = play(played);
+        const std::string name = fmt::format("{}.flowspec_{}", row, 100 * share);
+        figures_.at_least("steering." + name + ".on_time_mean", mean(on_time(outcomes)), targets[column++]);
+        never_below_static(name, plain, outcomes, 0);
+        if (row != "aimed") continue;
+        figures_.at_most("steering." + name + ".changes_mean", mean(steering(outcomes, &Steering::changes)),
+                         75);
+        figures_.at_most("steering." + name + ".unrouted_networks_most",
+                         std::ranges::max(steering(outcomes, &Steering::networks_without_route)), 0);
+      }
     }
   }
 
@@ -247,6 +290,7 @@ class Bench {
   }
 
   Options options_;
+  std::vector<asmap::AsLink> real_graph_;
   Figures figures_;
 };
 
@@ -260,6 +304,8 @@ int main(int argc, char** argv) try {
   app.add_option("--first-seed", options.first_seed)->capture_default_str();
   app.add_option("--threads", options.threads)->check(CLI::PositiveNumber);
   app.add_option("--only", options.only, "Some parts, such as mission, hardships or size");
+  app.add_option("--topology", options.topology, "A CAIDA file, for one more row of the part upstream")
+      ->check(CLI::ExistingFile);
   CLI11_PARSE(app, argc, argv);
   seawall::bench::Bench(options).run();
 } catch (const std::exception& error) {

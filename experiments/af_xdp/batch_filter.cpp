@@ -7,7 +7,6 @@ constexpr size_t kBatch = BatchFilter::kBatch;
 constexpr size_t kLanes = 8;
 using Vector = uint64_t __attribute__((vector_size(kLanes * sizeof(uint64_t)), may_alias));
 using Frames = std::span<const std::span<uint8_t>>;
-using Credits = std::array<uint8_t, 1U << kMeterBits>;
 
 /// What a batch of cookies is hashed from, and to.
 struct alignas(64) Lanes {
@@ -21,7 +20,6 @@ struct BatchFilter::Workspace {
   std::array<Inspection, kBatch> seen;
   std::array<Judgement, kBatch> results;
   std::array<GatewaySlot, kBatch> gateways;
-  Credits credits;
 };
 
 namespace {
@@ -34,37 +32,6 @@ namespace {
               *reinterpret_cast<Vector*>(&lanes.hash[i]));
   }
 }
-
-/// The SYN meters are the one table that all cores write in a flood, and each write takes a line from another
-/// core's cache. So while a meter is far from its limit, a thread pays for several SYNs at once.
-class PrepayingMemory : public Memory {
- public:
-  PrepayingMemory(const Memory& memory, Credits& credits) : Memory(memory), credits_(credits) {}
-
-  [[nodiscard]] bool take_prepaid_syn(uint32_t meter) const {
-    if (credits_[meter] == 0 && !prepay(meter)) return false;
-    --credits_[meter];
-    return true;
-  }
-
-  void prefetch_credit(uint32_t meter) const { __builtin_prefetch(&credits_[meter], 1); }
-  [[nodiscard]] bool has_credit(uint32_t meter) const { return credits_[meter] != 0; }
-
- private:
-  /// A thread holds at most 1/128 of a meter's burst.
-  [[nodiscard]] bool prepay(uint32_t meter) const {
-    const Rate rate = state().policy.syn_rate;
-    const uint64_t syns =
-        std::min<uint64_t>(rate.burst_ns / 128 / std::max<uint64_t>(rate.interval_ns, 1), 16);
-    if (syns < 2 ||
-        !charge(state().scratch.syns[meter], {rate.interval_ns * syns, rate.burst_ns / 2}, now_ns()))
-      return false;
-    credits_[meter] = syns;
-    return true;
-  }
-
-  Credits& credits_;
-};
 
 /// Places in the batch. The count is apart from them so that it can stay in a register.
 class Queue {
@@ -88,7 +55,7 @@ class Queue {
 class Batch {
  public:
   Batch(const Memory& memory, BatchFilter::Workspace& space, Frames frames)
-      : memory_(memory, space.credits), space_(space), frames_(frames) {}
+      : memory_(memory), space_(space), frames_(frames) {}
 
   void run() {
     std::array<Queue::Room, 12> rooms;
@@ -97,7 +64,8 @@ class Batch {
 
     for (const Queue& queue : {long_syns, syns}) {
       inspect_all(queue);
-      for (const size_t i : queue) prefetch_atlas_and_credit(seen(i).source);
+      for (const size_t i : queue)
+        __builtin_prefetch(memory_.line(Atlas::line_of(geometry(), seen(i).source)));
     }
     inspect_all(segments);
     for (const size_t i : segments)
@@ -113,7 +81,7 @@ class Batch {
     Queue clear(rooms[5]), blocked(rooms[6]), hard_syns(rooms[7]);
     sort_syns(syns, clear, blocked, hard_syns);
     sort_syns(long_syns, clear, blocked, hard_syns);
-    for (const size_t i : hard_syns) prefetch_rules_and_meter(seen(i).source);
+    for (const size_t i : hard_syns) prefetch_rules(seen(i).source);
     Queue strangers(rooms[8]), cookie_bearers(rooms[9]), familiar(rooms[10]);
     sort_segments(segments, strangers, cookie_bearers, familiar);
     for (const size_t i : familiar) prefetch(geometry().flows, flow_of(i));
@@ -160,8 +128,7 @@ class Batch {
     const RulesWord word = rules_in_force(memory_.state());
     for (const size_t i : syns) {
       const Shade shade = shade_at(memory_, word, seen(i).source);
-      const unsigned is_clear = unsigned{shade == Shade::clear} &
-                                unsigned{memory_.has_credit(syn_meter(memory_.state(), seen(i).source))};
+      const unsigned is_clear = shade == Shade::clear;
       const unsigned is_blocked = shade == Shade::drop;
       clear.add_if(is_clear, i);
       blocked.add_if(is_blocked, i);
@@ -184,16 +151,8 @@ class Batch {
     __builtin_prefetch(memory_.line(Probe(geometry().secret, key).line(table)));
   }
 
-  void prefetch_atlas_and_credit(uint32_t source) const {
-    __builtin_prefetch(memory_.line(Atlas::line_of(geometry(), source)));
-    memory_.prefetch_credit(syn_meter(memory_.state(), source));
-  }
-
-  void prefetch_rules_and_meter(uint32_t source) const {
-    State& state = memory_.state();
-    __builtin_prefetch(&state.scratch.syns[syn_meter(state, source)], 1);
-    const RulesWord word = rules_in_force(state);
-    if (shade_at(memory_, word, source) != Shade::mixed) return;
+  void prefetch_rules(uint32_t source) const {
+    const RulesWord word = rules_in_force(memory_.state());
     const SideLayout side(geometry(), word);
     prefetch(side.prefixes(), prefix_key(source, 1));
     __builtin_prefetch(memory_.line(side.fine_line(source)));
@@ -264,7 +223,7 @@ class Batch {
   [[nodiscard]] uint64_t flow_of(size_t i) const { return flow_entry(seen(i).flow, seen(i).service_index); }
   [[nodiscard]] const Geometry& geometry() const { return memory_.state().geometry; }
 
-  PrepayingMemory memory_;
+  Memory memory_;
   BatchFilter::Workspace& space_;
   Frames frames_;
 };

@@ -172,7 +172,8 @@ Spans find_impaired_backhaul(const history::History& history, const Nodes& nodes
   });
   if (setup.backhaul_loss > 0) impaired.add({kAlways, kNever});
   for (const history::SiteLoad& load : history.all<history::SiteLoad>()) {
-    if (setup.backhaul_shared && load.flood_due < load.flood_offered)
+    constexpr double kRoundingPackets = 1e-3;
+    if (setup.backhaul_shared && load.flood_offered - load.flood_upstream - load.flood_due > kRoundingPackets)
       impaired.add({load.at - load.span, load.at});
   }
   return impaired.extended(kRefusalDeadline);
@@ -251,8 +252,7 @@ Health::Health(const history::History& history) : outages(pair_faults(history.al
     const Node gateway{NodeKind::gateway, index};
     gateway_troubled.push_back(troubled(gateway) | nodes.catching_up(gateway, ~controller_quorum));
     not_voting[origin_of_gateway[index]] |= gateway_troubled.back();
-    const Spans cut_off =
-        nodes.isolated(gateway) | nodes.cut_from_all_sites(gateway, std::ssize(setup.sites));
+    const Spans cut_off = nodes.isolated(gateway) | nodes.cut_from_all_sites(gateway, setup.site_machines());
     gateways.push_back({~(gateway_troubled.back() | cut_off.extended(kRejoin) | nodes.removed(gateway)),
                         nodes.stopped(gateway) | cut_off, nodes.failing(gateway, cut_off),
                         nodes.draining(gateway), nodes.killed(gateway)});
@@ -272,7 +272,7 @@ Health::Health(const history::History& history) : outages(pair_faults(history.al
   ledger_majority = majority_of(not_voting);
   backhaul_impaired = find_impaired_backhaul(history, nodes);
 
-  for (int site = 0; std::cmp_less(site, setup.sites.size()); ++site)
+  for (int site = 0; site < setup.site_machines(); ++site)
     sites.push_back(site_health(history, *this, controllers, site));
 }
 

@@ -44,7 +44,7 @@ struct Health {
   static constexpr Duration kRejoin = 10s;
 
   std::vector<Outage> outages;
-  std::vector<SiteHealth> sites;
+  std::vector<SiteHealth> sites;  ///< Of each of their machines.
   std::vector<GatewayHealth> gateways;
   std::vector<int> origin_of_gateway;
   std::vector<Spans> gateway_troubled;  ///< Stopped, cut off from anyone, or rejoining.

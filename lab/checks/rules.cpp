@@ -202,8 +202,8 @@ report::Promise check_rules(const Run& run) {
   Findings findings(run);
   const RuleLog log(run);
   std::vector<SiteCheck> sites;
-  sites.reserve(run.setup.sites.size());
-  for (size_t site = 0; site < run.setup.sites.size(); ++site) sites.emplace_back(run, log, site, findings);
+  sites.reserve(run.health.sites.size());
+  for (size_t site = 0; site < run.health.sites.size(); ++site) sites.emplace_back(run, log, site, findings);
   for (const ProbeRound& round : run.all<ProbeRound>()) {
     if (round.probes.size() >= 2) sites.at(round.site).judge(round);
   }

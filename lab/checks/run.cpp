@@ -176,6 +176,11 @@ bool Run::may_have_lost_gateway(const ConnectionStory& story) const {
   });
 }
 
+std::string Run::site_name(int machine) const {
+  const std::string& site = setup.sites.at(site_of(machine)).name;
+  return setup.site_size == 1 ? site : fmt::format("{}-m{}", site, machine % setup.site_size);
+}
+
 std::string Run::describe(const ConnectionStory& story) const {
   const std::optional<int> gateway = gateway_of(story);
   const int site = story.packets.empty() ? history::kNoSite : story.packets.back()->site;

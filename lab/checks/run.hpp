@@ -60,7 +60,8 @@ struct Run {
   [[nodiscard]] double seconds(Instant at) const { return to_seconds(at - zero); }
   /// The whole second of the run that holds `at`, if one does.
   [[nodiscard]] std::optional<size_t> second_of(Instant at) const;
-  [[nodiscard]] const std::string& site_name(int site) const { return setup.sites.at(site).name; }
+  [[nodiscard]] std::string site_name(int machine) const;
+  [[nodiscard]] int site_of(int machine) const { return machine / setup.site_size; }
   [[nodiscard]] const RequestStory& story_of(const history::Attempt& attempt) const {
     return requests[request_index.at(attempt.request)];
   }

@@ -27,18 +27,42 @@ bool is_steering(const Run& run, const Announcement& change) {
          run.health.sites.at(change.site).working.covers(change.at - 1s, change.at);
 }
 
-void count_changes(const Run& run, report::Report& report) {
+int length_of(const Announcement& change) {
+  return change.announced ? change.prepend : kWithdrawn;
+}
+
+/// The changes that go beyond a site's routers, which pass on the shortest path that any machine announces.
+/// Each keeps the machine that caused it.
+std::vector<Announcement> changes_passed_on(const Run& run) {
+  std::map<std::pair<int, int>, std::vector<int>> lengths;
+  std::vector<Announcement> changes;
+  for (Announcement change : run.all<Announcement>()) {
+    std::vector<int>& held =
+        lengths.try_emplace({run.site_of(change.site), change.neighbour}, run.setup.site_size, kWithdrawn)
+            .first->second;
+    const int before = std::ranges::min(held);
+    held.at(change.site % run.setup.site_size) = length_of(change);
+    const int after = std::ranges::min(held);
+    change.announced = after != kWithdrawn;
+    change.prepend = after;
+    if (after != before) changes.push_back(change);
+  }
+  return changes;
+}
+
+void count_changes(const Run& run, const std::vector<Announcement>& changes, report::Report& report) {
   std::map<std::pair<int, int>, Link> links;
-  for (const Announcement& change : run.all<Announcement>()) {
-    Link& link = links.try_emplace({change.site, change.neighbour}, Link{kWithdrawn}).first->second;
-    const int length = change.announced ? change.prepend : kWithdrawn;
+  for (const Announcement& change : changes) {
+    const int site = run.site_of(change.site);
+    Link& link = links.try_emplace({site, change.neighbour}, Link{kWithdrawn}).first->second;
+    const int length = length_of(change);
     const int direction = length > std::exchange(link.length, length) ? 1 : -1;
     if (run.second_of(change.at)) {
       const std::string what = !change.announced ? "withdrawn"
                                : length == 0     ? "announced"
                                                  : fmt::format("prepended {} times", length);
       report.timeline.changes.push_back(
-          {run.seconds(change.at), change.site, fmt::format("neighbour {}: {}", change.neighbour, what)});
+          {run.seconds(change.at), site, fmt::format("neighbour {}: {}", change.neighbour, what)});
     }
     if (!is_steering(run, change)) continue;
     ++report.steering.changes;
@@ -48,21 +72,25 @@ void count_changes(const Run& run, report::Report& report) {
 }
 
 void count_dark_sites(const Run& run, report::Report& report) {
-  std::vector<Spans> dark;
-  dark.reserve(run.health.sites.size());
-  for (const SiteHealth& site : run.health.sites)
-    dark.push_back(site.working & ~site.announcing & ~site.drained.extended(Health::kRejoin));
+  std::vector<Spans> dark(run.setup.sites.size());
+  std::vector<Spans> announcing(dark.size());
+  for (int index = 0; const SiteHealth& machine : run.health.sites) {
+    const int site = run.site_of(index++);
+    dark[site] |= machine.working & ~machine.drained.extended(Health::kRejoin);
+    announcing[site] |= machine.announcing;
+  }
+  for (size_t site = 0; site < dark.size(); ++site) dark[site] = dark[site] & ~announcing[site];
   int& most = report.steering.max_dark_sites;
   while (Spans::at_least(most + 1, dark).touches(run.zero, run.end)) ++most;
 }
 
-void add_announced_series(const Run& run, report::Report& report) {
+void add_announced_series(const Run& run, const std::vector<Announcement>& changes, report::Report& report) {
   std::vector<std::map<int, bool>> held(run.setup.sites.size());
-  for (const Announcement& change : run.all<Announcement>()) held.at(change.site)[change.neighbour] = false;
-  auto next = run.all<Announcement>().begin();
+  for (const Announcement& change : changes) held.at(run.site_of(change.site))[change.neighbour] = false;
+  auto next = changes.begin();
   for (size_t second = 0; second < run.length_s; ++second) {
-    for (; next != run.all<Announcement>().end() && run.seconds(next->at) < second + 0.5; ++next) {
-      held[next->site][next->neighbour] = next->announced;
+    for (; next != changes.end() && run.seconds(next->at) < second + 0.5; ++next) {
+      held[run.site_of(next->site)][next->neighbour] = next->announced;
     }
     for (size_t site = 0; site < held.size(); ++site) {
       const double announced =
@@ -103,9 +131,10 @@ void add_events(const Run& run, report::Report& report) {
 
 void add_steering_figures(const Run& run, report::Report& report) {
   for (const history::SiteSetup& site : run.setup.sites) report.timeline.sites.push_back({site.name});
-  count_changes(run, report);
+  const std::vector<Announcement> changes = changes_passed_on(run);
+  count_changes(run, changes, report);
   count_dark_sites(run, report);
-  add_announced_series(run, report);
+  add_announced_series(run, changes, report);
   add_events(run, report);
   for (const history::InternetState& state : run.all<history::InternetState>()) {
     report.steering.damped_networks = std::max(report.steering.damped_networks, state.damped_networks);

@@ -52,8 +52,9 @@ std::vector<Cause> find_causes(const Run& run) {
   }
   std::vector<Instant> last_change(run.setup.sites.size(), kAlways);
   for (const history::Announcement& change : run.all<history::Announcement>()) {
-    if (change.at < run.zero || change.at - last_change[change.site] < 1s) continue;
-    last_change[change.site] = change.at;
+    Instant& last = last_change[run.site_of(change.site)];
+    if (change.at < run.zero || change.at - last < 1s) continue;
+    last = change.at;
     causes.push_back({change.at, change.site, false,
                       "a change of announcements at " + run.site_name(change.site), change});
   }
@@ -146,13 +147,29 @@ class SurvivalCheck {
     return nullptr;
   }
 
+  /// Machines of one site that fail together are one event, or each might have too few cases to be judged.
+  [[nodiscard]] const Cause* event_of(const Cause& cause) const {
+    const auto begin = std::ranges::lower_bound(causes_, cause.at - 500ms, {}, &Cause::at);
+    const auto first = std::find_if(begin, causes_.end(), [&](const Cause& other) {
+      return &other == &cause ||
+             (cause.failure && other.failure && other.site != cause.site && is_at_site_of(other, cause.site));
+    });
+    return &*first;
+  }
+
+  /// Any change at one machine makes its routers deal the flows of all its siblings anew.
+  [[nodiscard]] bool is_at_site_of(const Cause& cause, int machine) const {
+    return cause.site != kNoSite && run_.site_of(cause.site) == run_.site_of(machine);
+  }
+
   /// The latest event at either site, or else the latest of all.
   [[nodiscard]] const Cause* cause_of_move(int old_site, const ClientPacket& moved) const {
     const auto end = std::ranges::upper_bound(causes_, moved.at, {}, &Cause::at);
     const bool old_site_failed = !run_.health.sites[old_site].working.contains(moved.at);
     for (auto cause = std::make_reverse_iterator(end); cause != causes_.rend(); ++cause) {
       if (old_site_failed ? cause->failure && cause->site == old_site
-                          : cause->site == old_site || cause->site == moved.site || cause->site == kNoSite) {
+                          : is_at_site_of(*cause, old_site) || is_at_site_of(*cause, moved.site) ||
+                                cause->site == kNoSite) {
         return &*cause;
       }
     }
@@ -172,7 +189,7 @@ class SurvivalCheck {
     figures_.site_failed_survived += cause.failure && survived ? 1 : 0;
     if (story.connection->established > cause.at) return;  // The share is of those that were open before.
     if (!survived && sent_only_to_dead_sites(story, at)) return;
-    Outcomes& outcomes = outcomes_[&cause];
+    Outcomes& outcomes = outcomes_[event_of(cause)];
     ++outcomes.cases;
     if (!survived) outcomes.lost.push_back(&story);
   }

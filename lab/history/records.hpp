@@ -1,5 +1,6 @@
 // Every fact that the lab records about a run. All are seen from outside the product, on CLOCK_MONOTONIC.
 // Sites, origins, gateways and controllers are numbered from 0, in the order of Setup.
+// Each machine of a site is judged by itself, so `site` is the number of such a machine in all but SiteLoad.
 #pragma once
 
 #include <boost/describe.hpp>
@@ -47,10 +48,14 @@ struct Setup {
   double backhaul_loss = 0;
   bool backhaul_shared = false;
   Duration backhaul_round_trip{};  ///< The longest between a site and an origin.
+  int site_size = 1;               ///< How many machines each site has. They are numbered site by site.
+
+  [[nodiscard]] int site_machines() const { return static_cast<int>(sites.size()) * site_size; }
 };
 BOOST_DESCRIBE_STRUCT(Setup, (),
                       (scenario, seed, scale, policy, duration_s, sites, origins, controllers, machines,
-                       machine, witnesses, flood_scale, backhaul_loss, backhaul_shared, backhaul_round_trip))
+                       machine, witnesses, flood_scale, backhaul_loss, backhaul_shared, backhaul_round_trip,
+                       site_size))
 
 /// `zero`: all clients are connected. `end`: the scenario's time is up. `finished`: every request has an
 /// outcome.
@@ -117,7 +122,8 @@ struct Fault {
 };
 BOOST_DESCRIBE_STRUCT(Fault, (), (at, action, undone, target, from, one_way, loss, detail, loses_disk))
 
-/// What a neighbour now holds from a site. Only changes are recorded, the first announcement included.
+/// What a neighbour now holds from a site's machine. Only changes are recorded, the first announcement
+/// included.
 struct Announcement {
   Instant at;  ///< When the site sent it, or when the session ended.
   int site = 0;
@@ -137,9 +143,11 @@ struct SiteLoad {
   double flood_offered = 0;    ///< Packets that the scenario sent this way.
   double flood_due = 0;        ///< Of those, what the links would have let through.
   double flood_delivered = 0;  ///< What the lab did write to the site's devices.
+  double flood_upstream = 0;   ///< What neighbours dropped by Flowspec, and so never met a link.
 };
 BOOST_DESCRIBE_STRUCT(SiteLoad, (),
-                      (at, span, site, offered_bps, offered_pps, flood_offered, flood_due, flood_delivered))
+                      (at, span, site, offered_bps, offered_pps, flood_offered, flood_due, flood_delivered,
+                       flood_upstream))
 
 /// The whole internet, about once a second. All three are totals since the start.
 struct InternetState {

@@ -16,6 +16,19 @@ Random random_for_event(std::uint64_t seed, size_t number) {
 std::vector<int> pick_nodes(const scenario::Target& target, const scenario::Scenario& scenario,
                             const Topology& topology, int leader,
                             const std::function<double(int index)>& score, Random& random) {
+  if (target.kind == NodeKind::machine && target.pick != Pick::index) {
+    // The pick names sites, and the same machine of each is taken.
+    const int each = scenario.sites.machines;
+    const auto machine_at = [each, place = static_cast<int>(random.below(each))](int site) {
+      return site * each + place;
+    };
+    scenario::Target sites = target;
+    sites.kind = NodeKind::site;
+    std::vector<int> picked = pick_nodes(
+        sites, scenario, topology, leader, [&](int site) { return score(machine_at(site)); }, random);
+    std::ranges::transform(picked, picked.begin(), machine_at);
+    return picked;
+  }
   const auto region_of = [&](int index) {
     if (target.kind == NodeKind::site) return topology.sites[index].region;
     return scenario.origins.region_of(target.kind == NodeKind::gateway ? index / scenario.origins.gateways

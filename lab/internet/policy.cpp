@@ -37,7 +37,7 @@ class Policy::Builder {
       hear_links(index, at, true);
       for (const NetworkIndex customer : customers_with_routes_[index]) hear(upward_, customer, at, 0);
       if (heard_.empty()) return;
-      upward_[index].push_back(add_router(network));
+      upward_[index].push_back(add_router(index));
     }
     for (const NetworkIndex provider : network.providers) customers_with_routes_[provider].push_back(index);
   }
@@ -49,8 +49,9 @@ class Policy::Builder {
       if (!upward_[index].empty()) heard_.push_back({0, {upward_[index][presence], 0, 0}});
       hear_links(index, at, false);
       for (const NetworkIndex peer : network.peers) hear(upward_, peer, at, 1);
-      for (const NetworkIndex provider : network.providers) hear(downward_, provider, at, 2);
-      downward_[index].push_back(add_router(network));
+      for (const NetworkIndex provider : network.providers)
+        hear(downward_, provider, at, network.main_provider.value_or(provider) == provider ? 2 : 3);
+      downward_[index].push_back(add_router(index));
     }
     policy_.homes_.push_back(downward_[index].front());
   }
@@ -73,12 +74,19 @@ class Policy::Builder {
   }
 
   /// No map shows a network's inner metrics, so each exit seems further by a hidden amount.
-  void hear(double km, Offer offer) { heard_.emplace_back(km + random_.uniform(0, 1000), offer); }
+  void hear(double km, Offer offer) {
+    heard_.emplace_back(km + random_.uniform(0, topology_.hidden_metric_km), offer);
+  }
 
-  std::uint32_t add_router(const Network& network) {
+  std::uint32_t add_router(NetworkIndex index) {
+    const Network& network = topology_.networks[index];
     std::ranges::sort(heard_, {}, &std::pair<double, Offer>::first);
-    Router& router = policy_.routers_.emplace_back(Router{{}, network.ignores_length});
-    for (const auto& [km, offer] : heard_) router.offers.push_back(offer);
+    Router& router = policy_.routers_.emplace_back(Router{{}, network.ignores_length, index});
+    for (auto& [km, offer] : heard_) {
+      const bool from_afar = offer.hops > 0 && offer.from >= topology_.links.size();
+      if (network.damps_afar && from_afar) offer.damper = policy_.damper_count_++;
+      router.offers.push_back(offer);
+    }
     heard_.clear();
     return topology_.links.size() + policy_.routers_.size() - 1;
   }
@@ -98,20 +106,23 @@ namespace {
 struct Choice {
   Route route;
   int length = 0;
+  PathId path = kNoPath;
 };
 
-/// The router's best offer among those that lead to a link that is `usable`.
+/// The best of the router's offers that are `usable`.
 template <class Usable>
 Choice choose(const Policy::Router& router, const std::vector<Choice>& choices, Usable usable) {
   Choice best;
   std::pair best_key{INT_MAX, 0};
   for (const Policy::Offer& offer : router.offers) {
     const Choice& heard = choices[offer.from];
-    if (heard.route.link == kNoLink || !usable(heard.route.link)) continue;
+    if (!usable(offer, heard) || heard.route.link == kNoLink) continue;
     const std::pair<int, int> key{offer.rank, router.ignores_length ? 0 : heard.length + offer.hops};
     if (key < best_key) {
       best_key = key;
-      best = {heard.route, heard.length + offer.hops};
+      best = {
+          heard.route, heard.length + offer.hops,
+          offer.hops == 0 ? heard.path : (heard.path * 0x9e3779b97f4a7c15 + 2 * PathId{router.network}) | 1};
     }
   }
   return best;
@@ -120,20 +131,31 @@ Choice choose(const Policy::Router& router, const std::vector<Choice>& choices, 
 }  // namespace
 
 Policy::Policy(const Topology& topology, std::uint64_t seed) {
-  for (const Link& link : topology.links) link_sites_.push_back(link.site);
+  for (const Link& link : topology.links) {
+    link_sites_.push_back(link.site);
+    strips_prepends_.push_back(topology.networks[link.neighbour].strips_prepends);
+  }
   Builder(*this, topology, seed).build();
 }
 
-std::vector<Route> Policy::settle(const std::vector<Announcement>& announcements) const {
+std::vector<Route> Policy::settle(const std::vector<Announcement>& announcements,
+                                  const Admits& admits) const {
   std::vector<Choice> choices;
   choices.reserve(announcements.size() + routers_.size());
   for (LinkIndex link = 0; link < announcements.size(); ++link) {
-    choices.push_back(announcements[link] ? Choice{{link, link}, *announcements[link]} : Choice{});
+    // All sites have one AS number, so a path does not show which it leads to.
+    const int length = strips_prepends_[link] ? 0 : announcements[link].value_or(0);
+    choices.push_back(announcements[link] ? Choice{{link, link}, length, path_of(length)} : Choice{});
   }
+  const auto admitted = [&](const Offer& offer, const Choice& heard) {
+    return !offer.damper || !admits || admits(*offer.damper, heard.path);
+  };
   for (const Router& router : routers_) {
-    Choice best = choose(router, choices, [](LinkIndex) { return true; });
-    const Choice second = choose(
-        router, choices, [&](LinkIndex link) { return link_sites_[link] != link_sites_[best.route.link]; });
+    Choice best = choose(router, choices, admitted);
+    const Choice second = choose(router, choices, [&](const Offer& offer, const Choice& heard) {
+      return admitted(offer, heard) && heard.route.link != kNoLink &&
+             link_sites_[heard.route.link] != link_sites_[best.route.link];
+    });
     if (second.route.link != kNoLink) best.route.alternate = second.route.link;
     choices.push_back(best);
   }

@@ -8,26 +8,22 @@
 namespace seawall::internet {
 namespace {
 
-constexpr double kWithdrawalPenalty = 1000;
-constexpr double kNewPathPenalty = 500;
-constexpr double kSuppressAbove = 2000;
-constexpr double kReuseBelow = 750;
-constexpr double kMaxPenalty = 12'000;  // Decays to reuse in an hour.
-constexpr double kHalfLifeS = 900;
+/// Far away, a change of path arrives as several updates, while routers on the way try other paths.
+constexpr int kDistantUpdates = 2;
+/// Routers pass on at most one round of updates in this time, so a plan that sites obey one by one counts
+/// once.
+constexpr double kAdvertisementIntervalS = 1;
+constexpr double kHuntingS = 5;
 
 }  // namespace
-
-void Routing::Flaps::decay(double now_s) {
-  if (penalty > 0) penalty *= std::exp2((at_s - now_s) / kHalfLifeS);
-  at_s = now_s;
-}
 
 Routing::Routing(const Topology& topology, std::uint64_t seed)
     : topology_(topology),
       policy_(topology, seed),
       random_(seed, "shifts"),
       announced_(topology.links.size()),
-      flaps_(topology.links.size()),
+      link_dampers_(topology.links.size()),
+      distant_dampers_(policy_.damper_count()),
       shifted_to_(topology.networks.size(), kNoLink),
       routes_(topology.networks.size()),
       targets_(topology.networks.size()),
@@ -35,36 +31,23 @@ Routing::Routing(const Topology& topology, std::uint64_t seed)
       followed_(topology.networks.size()) {}
 
 void Routing::announce(LinkIndex link, Announcement announcement, double now_s) {
-  const Announcement before = std::exchange(announced_[link], announcement);
-  if (before == announcement) return;
+  if (std::exchange(announced_[link], announcement) == announcement) return;
   stale_ = true;
-  if (!before || !topology_.networks[topology_.links[link].neighbour].damps) return;
-  Flaps& flaps = flaps_[link];
-  flaps.decay(now_s);
-  flaps.penalty =
-      std::min(kMaxPenalty, flaps.penalty + (announcement ? kNewPathPenalty : kWithdrawalPenalty));
-  flaps.suppressed = flaps.suppressed || flaps.penalty > kSuppressAbove;
+  if (topology_.networks[topology_.links[link].neighbour].damps)
+    link_dampers_[link].hear(path_of(announcement), now_s);
 }
 
 std::vector<Move> Routing::advance(double now_s) {
-  for (Flaps& flaps : flaps_) {
-    if (!flaps.suppressed) continue;
-    flaps.decay(now_s);
-    flaps.suppressed = flaps.penalty >= kReuseBelow;
-    stale_ = stale_ || !flaps.suppressed;
+  for (Damper& damper : link_dampers_) stale_ |= damper.reuse(now_s);
+  for (Damper& damper : distant_dampers_) stale_ |= damper.reuse(now_s);
+  if (distant_news_at_s_ && *distant_news_at_s_ <= now_s) {
+    distant_news_at_s_.reset();
+    tell_distant_dampers(now_s);
   }
-
   if (std::exchange(stale_, false)) {
-    ++changes_;
-    const std::vector<Route> settled = settled_routes();
-    for (NetworkIndex network = 0; network < settled.size(); ++network) {
-      if (settled[network] == targets_[network]) continue;
-      arrivals_.push({now_s + topology_.networks[network].settle_s, changes_, network, settled[network]});
-    }
-    for (const NetworkIndex network : std::exchange(just_shifted_, {})) {
-      arrivals_.push({now_s, changes_, network, settled[network]});
-    }
-    targets_ = settled;
+    send_change(now_s);
+    if (!distant_news_at_s_ && !distant_dampers_.empty())
+      distant_news_at_s_ = now_s + kAdvertisementIntervalS;
   }
 
   std::vector<Move> moves;
@@ -78,7 +61,11 @@ std::vector<Move> Routing::advance(double now_s) {
 }
 
 std::vector<Move> Routing::settle_now() {
-  std::ranges::fill(flaps_, Flaps{});
+  std::ranges::for_each(link_dampers_, &Damper::forgive);
+  std::ignore = policy_.settle(announced_, [&](std::uint32_t damper, PathId path) {
+    distant_dampers_[damper] = Damper(path);
+    return true;
+  });
   arrivals_ = {};
   targets_ = settled_routes();
   std::vector<Move> moves;
@@ -117,13 +104,48 @@ size_t Routing::damped_networks() const {
   return std::count(damped_.begin(), damped_.end(), true);
 }
 
-std::vector<Route> Routing::settled_routes() {
+std::vector<Announcement> Routing::heard() const {
   std::vector<Announcement> heard = announced_;
   for (LinkIndex link = 0; link < heard.size(); ++link) {
-    if (flaps_[link].suppressed) heard[link].reset();
+    if (link_dampers_[link].suppresses()) heard[link].reset();
   }
-  std::vector<Route> settled = policy_.settle(heard);
-  if (heard != announced_) {
+  return heard;
+}
+
+void Routing::tell_distant_dampers(double now_s) {
+  std::ignore = policy_.settle(heard(), [&](std::uint32_t index, PathId path) {
+    Damper& damper = distant_dampers_[index];
+    const bool suppressed = damper.suppresses();
+    damper.hear(path, now_s, kDistantUpdates);
+    stale_ |= damper.suppresses() != suppressed;
+    return !damper.suppresses();
+  });
+}
+
+void Routing::send_change(double now_s) {
+  changes_ += 2;  // The odd number before it is for the hunt.
+  const std::vector<Route> settled = settled_routes();
+  for (NetworkIndex network = 0; network < settled.size(); ++network) {
+    if (settled[network] == targets_[network]) continue;
+    const Network& about = topology_.networks[network];
+    const LinkIndex old_link = targets_[network].link;
+    if (about.hunts && old_link != kNoLink && !announced_[old_link]) {
+      arrivals_.push({now_s + about.settle_s, changes_ - 1, network, {}});
+      arrivals_.push({now_s + about.settle_s + kHuntingS, changes_, network, settled[network]});
+    } else {
+      arrivals_.push({now_s + about.settle_s, changes_, network, settled[network]});
+    }
+  }
+  for (const NetworkIndex network : std::exchange(just_shifted_, {}))
+    arrivals_.push({now_s, changes_, network, settled[network]});
+  targets_ = settled;
+}
+
+std::vector<Route> Routing::settled_routes() {
+  const std::vector<Announcement> heard = this->heard();
+  std::vector<Route> settled = policy_.settle(
+      heard, [&](std::uint32_t damper, PathId) { return !distant_dampers_[damper].suppresses(); });
+  if (heard != announced_ || std::ranges::any_of(distant_dampers_, &Damper::suppresses)) {
     const std::vector<Route> undamped = policy_.settle(announced_);
     for (NetworkIndex network = 0; network < settled.size(); ++network) {
       if (settled[network].link != undamped[network].link) damped_[network] = true;
@@ -141,7 +163,7 @@ LinkIndex Routing::other_site_for(NetworkIndex network) const {
   const Route now = routes_[network];
   if (now.link == kNoLink) return kNoLink;
   const auto usable = [&](LinkIndex link) {
-    return link != kNoLink && announced_[link] && !flaps_[link].suppressed &&
+    return link != kNoLink && announced_[link] && !link_dampers_[link].suppresses() &&
            topology_.links[link].site != topology_.links[now.link].site;
   };
   if (usable(now.alternate)) return now.alternate;

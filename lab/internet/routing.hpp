@@ -1,5 +1,6 @@
 // Routes over time. Each network follows a change after its own delay, and until then sends to the old link,
-// dead or alive. A neighbour that damps ignores a link whose announcement has changed too often.
+// dead or alive. A neighbour that damps ignores a link whose announcement has changed too often. A distant
+// transit that damps does the same with another network's AS path, whichever site it leads to.
 #pragma once
 
 #include <queue>
@@ -39,21 +40,13 @@ class Routing {
   void unshift(const std::vector<NetworkIndex>& networks);
 
   [[nodiscard]] Route route(NetworkIndex network) const { return routes_[network]; }
+  [[nodiscard]] const std::vector<Route>& routes() const { return routes_; }
   [[nodiscard]] const std::vector<Announcement>& announcements() const { return announced_; }
   [[nodiscard]] const Policy& policy() const { return policy_; }
-  /// How many networks have ever been sent another way because a link was suppressed.
+  /// How many networks have ever been sent another way because a route was suppressed.
   [[nodiscard]] size_t damped_networks() const;
 
  private:
-  /// RFC 2439 with Cisco's defaults.
-  struct Flaps {
-    double penalty = 0;
-    double at_s = 0;
-    bool suppressed = false;
-
-    void decay(double now_s);
-  };
-
   struct Arrival {
     double at_s = 0;
     std::uint64_t change = 0;
@@ -65,6 +58,10 @@ class Routing {
     }
   };
 
+  /// The announcements, less those that the neighbour suppresses.
+  [[nodiscard]] std::vector<Announcement> heard() const;
+  void tell_distant_dampers(double now_s);
+  void send_change(double now_s);
   [[nodiscard]] std::vector<Route> settled_routes();
   [[nodiscard]] LinkIndex other_site_for(NetworkIndex network) const;
   void follow(NetworkIndex network, Route route, std::vector<Move>& moves);
@@ -73,7 +70,9 @@ class Routing {
   Policy policy_;
   Random random_;
   std::vector<Announcement> announced_;
-  std::vector<Flaps> flaps_;
+  std::vector<Damper> link_dampers_;
+  std::vector<Damper> distant_dampers_;
+  std::optional<double> distant_news_at_s_;
   std::vector<LinkIndex> shifted_to_;
   std::vector<NetworkIndex> just_shifted_;
   std::vector<Route> routes_;

@@ -25,7 +25,7 @@ constexpr LinkIndex kNoLink = UINT32_MAX;
 
 enum class Tier : std::uint8_t { backbone, transit, stub };
 
-/// A network's routers in one region. Each presence chooses its own route.
+/// A network's routers in one place. Each presence chooses its own route.
 struct Presence {
   Region region{};
   Location location;
@@ -42,7 +42,12 @@ struct Network {
   double client_share = 0;
   double settle_s = 0;  ///< How long it takes to follow a route change.
   bool ignores_length = false;
-  bool damps = false;
+  bool damps = false;       ///< What it hears from our sites.
+  bool damps_afar = false;  ///< What it hears from other networks.
+  bool strips_prepends = false;
+  bool hunts = false;                         ///< It has no route for a while after a withdrawal.
+  std::optional<NetworkIndex> main_provider;  ///< Preferred to the others at any path length.
+  std::optional<double> flowspec_delay_s;     ///< If it enforces our rules: how long they take.
 
   [[nodiscard]] Region region() const { return presences.front().region; }
   [[nodiscard]] Location location() const { return presences.front().location; }
@@ -70,6 +75,7 @@ struct Topology {
   std::vector<Network> networks;
   std::vector<Site> sites;
   std::vector<Link> links;  ///< In the order of their sites.
+  double hidden_metric_km = 1000;
 
   [[nodiscard]] std::optional<NetworkIndex> network_of(const IpAddress& address) const;
 };

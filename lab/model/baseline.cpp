@@ -56,7 +56,7 @@ class Playbook : public Baseline {
     const std::vector<Announcement> plain(topology.links.size(), 0);
     const std::vector<internet::Route> before = policy.settle(plain);
     for (SiteIndex site = 0; site < topology.sites.size(); ++site) {
-      for (int level = 0; level < steering::kLeverCount; ++level) {
+      for (int level = 0; level < steering::kActionCount; ++level) {
         std::vector<Announcement> announcements = plain;
         for (const internet::LinkIndex link : topology.sites[site].links)
           announcements[link] = at_level(level);
@@ -74,7 +74,7 @@ class Playbook : public Baseline {
     if (overloaded_s_ < kOverloadedS || now_s < next_s_) return {};
     std::tuple<double, SiteIndex, int> best{-0.002, 0, 0};
     for (SiteIndex site = 0; site < levels_.size(); ++site) {
-      for (int level = levels_[site] + 1; level < steering::kLeverCount; ++level) {
+      for (int level = levels_[site] + 1; level < steering::kActionCount; ++level) {
         best = std::min(best, {change_in_misses(site, level, loads), site, level});
       }
     }
@@ -86,7 +86,9 @@ class Playbook : public Baseline {
   }
 
  private:
-  static Announcement at_level(int level) { return to_announcement(static_cast<steering::Lever>(level)); }
+  static Announcement at_level(int level) {
+    return to_announcement(static_cast<steering::ExportAction>(level));
+  }
 
   /// How many of the site's networks are at each site afterwards.
   [[nodiscard]] std::vector<double> heirs_of(SiteIndex site, const std::vector<internet::Route>& before,
@@ -155,16 +157,16 @@ std::unique_ptr<Baseline> make_baseline(PolicyName name, const internet::Topolog
 
 std::vector<std::vector<std::string>> to_commands(const std::vector<SiteStep>& steps,
                                                   const internet::Topology& topology) {
-  std::map<steering::Lever, std::vector<std::string>> by_lever;
+  std::map<steering::ExportAction, std::vector<std::string>> by_action;
   for (const SiteStep& step : steps) {
-    const steering::Lever lever = to_lever(step.announcement);
-    std::vector<std::string>& command = by_lever[lever];
-    if (command.empty()) command = {"steering", "pin", "--force", std::string(to_string(lever))};
+    const steering::ExportAction action = to_action(step.announcement);
+    std::vector<std::string>& command = by_action[action];
+    if (command.empty()) command = {"steering", "pin", "--force", std::string(to_string(action))};
     command.push_back(topology.sites[step.site].name);
   }
   std::vector<std::vector<std::string>> commands;
-  commands.reserve(by_lever.size());
-  for (auto& [lever, command] : by_lever) commands.push_back(std::move(command));
+  commands.reserve(by_action.size());
+  for (auto& [action, command] : by_action) commands.push_back(std::move(command));
   return commands;
 }
 

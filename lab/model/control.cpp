@@ -22,12 +22,14 @@ Control::Control(const scenario::Scenario& scenario, const internet::Topology& t
       planner_(std::move(planner)),
       random_(scenario.seed, "counters"),
       report_losses_(scenario.seed, "reports"),
-      layout_(std::make_shared<steering::Layout>(configured_sites(topology))),
+      layout_(
+          std::make_shared<steering::Layout>(configured_sites(topology, scenario.internet.flowspec_rules))),
       atlas_(std::make_shared<steering::Atlas>(aids.public_map ? public_atlas(topology, scenario)
                                                                : steering::Atlas{})),
       arrivals_(topology.sites.size()),
       counters_(topology.links.size()),
-      orders_(topology.links.size()) {
+      orders_(topology.links.size()),
+      filters_(topology.links.size()) {
   for (const internet::Network& network : topology.networks)
     sources_.push_back(atlas_->source_of(network.prefix.address()));
   for (const config::Site& site : configured_sites(topology)) {
@@ -41,34 +43,47 @@ void Control::on_arrival(internet::NetworkIndex network, internet::LinkIndex lin
       {sources_[network], static_cast<steering::LinkIndex>(link), 1});
 }
 
-void Control::tick(double now_s, const internet::Links& links, const Health& health) {
+void Control::tick(double now_s, const internet::Links& links, const std::vector<internet::Rate>& junk,
+                   const Health& health) {
   const Instant now = instant_of(now_s);
   if (health.leader != leader_) change_leader(health.leader, now);
   for (internet::SiteIndex site = 0; site < topology_.sites.size(); ++site) {
     steering::SiteReport report = measure(site, links, now);
-    if (!helm_) continue;
+    for (size_t index = 0; index < report.loads.size(); ++index) {
+      const internet::LinkIndex link = topology_.sites[site].links[index];
+      steering::LinkLoad& load = report.loads[index];
+      load.junk_bits_per_s =
+          load.bits_per_s * junk[link].bits_per_s / std::max(1.0, links.offered[link].bits_per_s);
+      load.junk_packets_per_s =
+          load.packets_per_s * junk[link].packets_per_s / std::max(1.0, links.offered[link].packets_per_s);
+    }
+    if (!scheduler_) continue;
     // A report is one datagram. The mesh's ten pings a second get through any loss that a lease survives.
     const SiteHealth& state = health.sites[site];
+    report.capacity_bps = layout_->sites[site].capacity_bps;
+    report.capacity_pps = layout_->sites[site].capacity_pps * state.machine_share;
     if (state.reports && !report_losses_.chance(state.backhaul_loss))
-      helm_->on_report(site, std::move(report), now);
-    if (state.reports || !health.leader_reaches_gateways) helm_->presume_alive(site, now);
+      scheduler_->on_report(site, std::move(report), now);
+    if (state.reports || !health.leader_reaches_gateways) scheduler_->presume_alive(site, now);
   }
-  if (!helm_) return;
+  if (!scheduler_) return;
 
-  if (const auto proposal = std::exchange(proposal_, std::nullopt)) helm_->adopt(*proposal, now);
+  if (const auto proposal = std::exchange(proposal_, std::nullopt)) scheduler_->adopt(*proposal, now);
   for (size_t site = 0; site < topology_.sites.size(); ++site) {
     const bool drained = health.sites[site].drained;
-    if (drained != helm_->state().drained[site])
-      helm_->drain({static_cast<steering::SiteIndex>(site)}, drained, true, now);
+    if (drained != scheduler_->state().drained[site])
+      scheduler_->drain({static_cast<steering::SiteIndex>(site)}, drained, true, now);
   }
-  if (const auto situation = helm_->tick(now)) proposal_ = planner_(*situation);
+  if (const auto situation = scheduler_->tick(now)) proposal_ = planner_(*situation);
 
-  if (std::exchange(stored_revision_, helm_->revision()) != helm_->revision()) {
-    stored_ = save_state(helm_->state(), *layout_, now);
+  if (std::exchange(stored_revision_, scheduler_->revision()) != scheduler_->revision()) {
+    stored_ = save_state(scheduler_->state(), *layout_, now);
   }
-  const steering::Levers orders = helm_->state().orders(*layout_);
+  const steering::ExportActions orders = scheduler_->state().orders(*layout_);
   for (size_t link = 0; link < orders.size(); ++link) {
-    if (health.sites[topology_.links[link].site].reports) orders_[link] = orders[link];
+    if (!health.sites[topology_.links[link].site].reports) continue;
+    orders_[link] = orders[link];
+    filters_[link] = scheduler_->state().upstream.filters[link];
   }
 }
 
@@ -101,17 +116,20 @@ steering::SiteReport Control::measure(internet::SiteIndex site, const internet::
 /// A new leader has only what its predecessors stored. A plan that was being made is lost.
 void Control::change_leader(std::optional<int> leader, Instant now) {
   leader_ = leader;
-  helm_.reset();
+  scheduler_.reset();
   proposal_.reset();
   stored_revision_ = 0;
   if (!leader) return;
-  helm_.emplace(layout_, atlas_, config::SteeringSettings{},
-                stored_.is_null() ? steering::State(*layout_, now) : load_state(stored_, *layout_, now), now);
+  scheduler_.emplace(layout_, atlas_, config::SteeringSettings{},
+                     stored_.is_null() ? steering::State(*layout_, now) : load_state(stored_, *layout_, now),
+                     now);
 }
 
 std::string Control::export_plan(double now_s) const {
   const Instant now = instant_of(now_s);
-  return steering::export_plan(helm_ ? helm_->state() : steering::State(*layout_, now), *layout_, now).dump();
+  return steering::export_plan(scheduler_ ? scheduler_->state() : steering::State(*layout_, now), *layout_,
+                               now)
+      .dump();
 }
 
 }  // namespace seawall::model

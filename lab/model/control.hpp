@@ -1,5 +1,5 @@
-// The product's steering on virtual time: its load meters at the sites, and its helm and planner at a leader
-// that can die. It is told only what they would be told in a run with real packets.
+// The product's steering on virtual time: its load meters at the sites, and its scheduler and planner at a
+// leader that can die. It is told only what they would be told in a run with real packets.
 #pragma once
 
 #include <deque>
@@ -7,7 +7,7 @@
 
 #include "lab/internet/links.hpp"
 #include "lab/model/faults.hpp"
-#include "steering/helm.hpp"
+#include "steering/scheduler.hpp"
 #include "steering/site/load_meter.hpp"
 
 namespace seawall::model {
@@ -26,11 +26,14 @@ class Control {
 
   /// A client's request has reached a site.
   void on_arrival(internet::NetworkIndex network, internet::LinkIndex link);
-  /// Ends a second. A plan that is begun in one second is sent in the next.
-  void tick(double now_s, const internet::Links& links, const Health& health);
+  /// Ends a second. A plan that is begun in one second is sent in the next. `junk` is a part of what each
+  /// link is offered.
+  void tick(double now_s, const internet::Links& links, const std::vector<internet::Rate>& junk,
+            const Health& health);
 
   /// By link: what each site was last told.
-  [[nodiscard]] const steering::Levers& orders() const { return orders_; }
+  [[nodiscard]] const steering::ExportActions& orders() const { return orders_; }
+  [[nodiscard]] const steering::UpstreamFilters& filters() const { return filters_; }
   [[nodiscard]] std::string export_plan(double now_s) const;
 
  private:
@@ -51,16 +54,17 @@ class Control {
   Random report_losses_;
   std::shared_ptr<const steering::Layout> layout_;
   std::shared_ptr<const steering::Atlas> atlas_;
-  std::vector<steering::SourceId> sources_;  // By network.
+  std::vector<steering::Source> sources_;  // By network.
 
   std::vector<steering::LoadMeter> meters_;  // By site, as are the next two.
   std::vector<double> counter_biases_;
   std::vector<std::vector<steering::Arrivals>> arrivals_;
   std::vector<Counters> counters_;  // By link.
-  steering::Levers orders_;
+  steering::ExportActions orders_;
+  steering::UpstreamFilters filters_;
 
   std::optional<int> leader_;
-  std::optional<steering::Helm> helm_;
+  std::optional<steering::Scheduler> scheduler_;
   std::optional<steering::Proposal> proposal_;
   nlohmann::json stored_;
   std::uint64_t stored_revision_ = 0;

@@ -63,15 +63,19 @@ std::set<Faults::Node> Faults::pick_all(const std::vector<scenario::Target>& tar
                                         const Standings& standings, Random& random) const {
   std::set<Node> nodes;
   const int gateways = scenario_.origins.gateways;
+  const int machines = scenario_.sites.machines;
   for (const scenario::Target& target : targets) {
     const auto& by_site =
         target.pick == Pick::busiest ? standings.connections_by_site : standings.flood_by_site;
-    const auto score = [&](int index) { return target.kind == NodeKind::site ? by_site[index] : 0; };
+    const auto score = [&](int index) {
+      if (target.kind == NodeKind::machine) return by_site[index / machines];
+      return target.kind == NodeKind::site ? by_site[index] : 0;
+    };
+    const auto [kind, parts] = target.kind == NodeKind::origin ? std::pair(NodeKind::gateway, gateways)
+                               : target.kind == NodeKind::site ? std::pair(NodeKind::machine, machines)
+                                                               : std::pair(target.kind, 1);
     for (const int index : internet::pick_nodes(target, scenario_, topology_, leader_, score, random)) {
-      if (target.kind != NodeKind::origin) nodes.emplace(target.kind, index);
-      for (int gateway = 0; target.kind == NodeKind::origin && gateway < gateways; ++gateway) {
-        nodes.emplace(NodeKind::gateway, index * gateways + gateway);
-      }
+      for (int part = 0; part < parts; ++part) nodes.emplace(kind, index * parts + part);
     }
   }
   return nodes;
@@ -106,9 +110,27 @@ bool Faults::controllers_lack_gateways() const {
   });
 }
 
-/// The mesh relays round a partition, through any gateway or controller that both ends reach.
+/// While any machine is in service the site is, and BFD spares it the others.
 SiteHealth Faults::site_health(int site, double now_s) const {
-  const Node node{NodeKind::site, site};
+  const int machines = scenario_.sites.machines;
+  std::vector<SiteHealth> serving;
+  for (int place = 0; place < machines; ++place) {
+    const SiteHealth machine = machine_health(site * machines + place, now_s);
+    if (machine.serves && !machine.drained) serving.push_back(machine);
+  }
+  if (serving.empty()) return machine_health(site * machines, now_s);
+  SiteHealth health{.reports = false, .machine_share = static_cast<double>(serving.size()) / machines};
+  for (const SiteHealth& machine : serving) {
+    health.reports |= machine.reports;
+    health.backhaul_loss += machine.backhaul_loss / serving.size();
+    health.delay_s += machine.delay_s / serving.size();
+  }
+  return health;
+}
+
+/// The mesh relays round a partition, through any gateway or controller that both ends reach.
+SiteHealth Faults::machine_health(int machine, double now_s) const {
+  const Node node{NodeKind::machine, machine};
   SiteHealth health{.backhaul_loss = scenario_.sites.backhaul_loss};
   if (const auto down_s = down_for(node, now_s)) {
     health = {.serves = false, .announces = *down_s < kWithdrawnAfterS, .reports = false};

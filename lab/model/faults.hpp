@@ -14,6 +14,7 @@ struct SiteHealth {
   bool announces = true;  ///< A dead site's announcement stands for a moment after it.
   bool reports = true;
   bool drained = false;
+  double machine_share = 1;  ///< Of its machines, those that its routers send to.
   double backhaul_loss = 0;
   double delay_s = 0;
 };
@@ -43,7 +44,7 @@ class Faults {
   Health advance(double now_s, const Standings& standings);
 
  private:
-  /// Origins are named by their gateways.
+  /// Origins are named by their gateways, and sites by their machines.
   using Node = std::pair<scenario::NodeKind, int>;
 
   struct Incident {
@@ -60,6 +61,7 @@ class Faults {
   [[nodiscard]] bool cut_from_all(Node node, scenario::NodeKind kind) const;
   [[nodiscard]] bool controllers_lack_gateways() const;
   [[nodiscard]] SiteHealth site_health(int site, double now_s) const;
+  [[nodiscard]] SiteHealth machine_health(int machine, double now_s) const;
   [[nodiscard]] double demand(double now_s) const;
   [[nodiscard]] double served_share(double now_s, double rps) const;
   void elect(double now_s);

@@ -8,14 +8,19 @@ namespace seawall::model {
 
 class Flood {
  public:
+  /// One attack's packets from one network.
+  struct Stream {
+    internet::AttackSource source;
+    internet::Rate rate;
+    internet::Rate junk;
+  };
+
   /// The topology must outlive this.
   Flood(const scenario::Scenario& scenario, const internet::Topology& topology);
 
-  /// By network.
-  std::vector<internet::Rate> at(double time_s);
+  std::vector<Stream> at(double time_s, const std::vector<internet::Route>& routes);
 
  private:
-  size_t networks_;
   std::vector<internet::AttackWaves> attacks_;
 };
 

@@ -4,7 +4,7 @@
 
 namespace seawall::model {
 
-std::vector<config::Site> configured_sites(const internet::Topology& topology) {
+std::vector<config::Site> configured_sites(const internet::Topology& topology, std::uint32_t flowspec_rules) {
   std::vector<config::Site> sites;
   for (const internet::Site& from : topology.sites) {
     config::Site& site = sites.emplace_back();
@@ -18,7 +18,8 @@ std::vector<config::Site> configured_sites(const internet::Topology& topology) {
           {.name = link.name,
            .asn = topology.networks[link.neighbour].asn,
            .relation = link.transit ? config::Relation::transit : config::Relation::peer,
-           .capacity_gbps = link.capacity_gbps});
+           .capacity_gbps = link.capacity_gbps,
+           .bgp = {.flowspec_rules = link.transit ? flowspec_rules : 0}});
     }
   }
   return sites;

@@ -28,6 +28,7 @@ class Simulation {
         policy_(policy),
         random_(scenario.seed, "requests"),
         routing_(topology, scenario.seed),
+        flowspec_(topology, scenario.internet.flowspec_rules),
         faults_(scenario, topology, routing_),
         flood_(scenario, topology),
         scribe_(scenario, topology, routing_),
@@ -66,22 +67,17 @@ class Simulation {
     announce(now_s, health);
     const double moved = follow_routes(now_s);
 
-    rates_ = flood_.at(now_s + 0.5);
+    const std::vector<Flood::Stream> flood = flood_.at(now_s + 0.5, routing_.routes());
     double flood_pps = 0;
-    for (const Rate& rate : rates_) flood_pps += rate.packets_per_s;
-    const std::vector<double> shares = clientele_->request_shares();
-    for (size_t network = 0; network < rates_.size(); ++network)
-      rates_[network] += clientele_->per_request() * (health.rps * shares[network]);
-    std::vector<Rate> offered(topology_.links.size());
-    for (size_t network = 0; network < rates_.size(); ++network) {
-      if (const LinkIndex link = routing_.route(network).link; link != kNoLink)
-        offered[link] += rates_[network];
-    }
-    const Links links(topology_, std::move(offered));
+    for (const Flood::Stream& stream : flood) flood_pps += stream.rate.packets_per_s;
+    const internet::Ingress ingress = route(flood, health);
+    std::vector<double> machine_shares(health.sites.size());
+    std::ranges::transform(health.sites, machine_shares.begin(), &SiteHealth::machine_share);
+    const Links links(topology_, ingress.offered(), machine_shares);
 
-    const lab::report::Second second = serve_clients(links, health);
+    const lab::report::Second second = serve_clients(ingress, links, health);
     if (now_s >= 0) scribe_.note_second(health, links, second, flood_pps, moved);
-    steer(now_s + 1, links, health);
+    steer(now_s + 1, ingress, links, health);
   }
 
   void announce(double now_s, const Health& health) {
@@ -92,7 +88,29 @@ class Simulation {
       if (now_s >= 0 && announcement != routing_.announcements()[link])
         scribe_.note_change(now_s, link, announcement);
       routing_.announce(link, announcement, now_s);
+      if (control_)
+        flowspec_.ask(link, site.announces ? to_rules(control_->filters()[link]) : internet::FlowspecRules{},
+                      now_s);
     }
+    flowspec_.advance(now_s + 0.5);
+  }
+
+  internet::Ingress route(const std::vector<Flood::Stream>& flood, const Health& health) {
+    internet::Ingress ingress(flowspec_);
+    rates_.assign(topology_.networks.size(), {});
+    for (const auto& [source, rate, junk] : flood) {
+      rates_[source.network] += rate;
+      if (const LinkIndex link = routing_.route(source.network).link; link != kNoLink)
+        ingress.add_flood(link, source, rate, junk);
+    }
+    const std::vector<double> shares = clientele_->request_shares();
+    for (internet::NetworkIndex network = 0; network < shares.size(); ++network) {
+      const Rate rate = clientele_->per_request() * (health.rps * shares[network]);
+      rates_[network] += rate;
+      if (const LinkIndex link = routing_.route(network).link; link != kNoLink)
+        ingress.add_clean(link, network, rate);
+    }
+    return ingress;
   }
 
   /// Returns how many connections changed site.
@@ -110,13 +128,15 @@ class Simulation {
            static_cast<double>(std::ranges::count_if(clientele_->connections(), has_moved));
   }
 
-  lab::report::Second serve_clients(const Links& links, const Health& health) {
-    const auto loss_on = [&](LinkIndex link) {
+  lab::report::Second serve_clients(const internet::Ingress& ingress, const Links& links,
+                                    const Health& health) {
+    const auto loss_on = [&](LinkIndex link, internet::NetworkIndex network) {
       if (link == kNoLink) return 1.0;
       const SiteHealth& site = health.sites[topology_.links[link].site];
       if (!site.serves || 2 * site.delay_s >= 1) return 1.0;
       const double replies_pass = scenario_.sites.backhaul_shared ? links.pass[link] : 1;
-      return 1 - links.pass[link] * replies_pass * (1 - site.backhaul_loss) * (1 - site.backhaul_loss);
+      return 1 - ingress.pass(link, network) * links.pass[link] * replies_pass * (1 - site.backhaul_loss) *
+                     (1 - site.backhaul_loss);
     };
     const auto ways_of = [&](const Connection& connection) {
       const internet::Route route = routing_.route(connection.network);
@@ -124,7 +144,7 @@ class Simulation {
     };
     const auto loss_of = [&](const Connection& connection) {
       const auto [link, other] = ways_of(connection);
-      return (loss_on(link) + loss_on(other)) / 2;
+      return (loss_on(link, connection.network) + loss_on(other, connection.network)) / 2;
     };
     lab::report::Second second = clientele_->play(loss_of, [&](const Connection& connection) {
       const auto [link, other] = ways_of(connection);
@@ -134,12 +154,12 @@ class Simulation {
     return second;
   }
 
-  void steer(double now_s, const Links& links, const Health& health) {
+  void steer(double now_s, const internet::Ingress& ingress, const Links& links, const Health& health) {
     flood_by_site_.assign(topology_.sites.size(), 0);
     for (LinkIndex link = 0; link < wanted_.size(); ++link)
       flood_by_site_[topology_.links[link].site] += links.offered[link].packets_per_s;
     if (control_) {
-      control_->tick(now_s, links, health);
+      control_->tick(now_s, links, ingress.junk(), health);
       std::ranges::transform(control_->orders(), wanted_.begin(), to_announcement);
       return;
     }
@@ -197,6 +217,7 @@ class Simulation {
   PolicyName policy_;
   Random random_;
   internet::Routing routing_;
+  internet::Flowspec flowspec_;
   Faults faults_;
   Flood flood_;
   Scribe scribe_;

@@ -26,13 +26,13 @@ Scribe::Scribe(const scenario::Scenario& scenario, const internet::Topology& top
 }
 
 void Scribe::note_change(double now_s, internet::LinkIndex link, internet::Announcement to) {
-  const int direction = to_lever(to) > to_lever(routing_.announcements()[link]) ? 1 : -1;
+  const int direction = to_action(to) > to_action(routing_.announcements()[link]) ? 1 : -1;
   reversals_[link] += std::exchange(directions_[link], direction) == -direction;
   ++report_.steering.changes;
   report_.steering.max_reversals = std::max(report_.steering.max_reversals, reversals_[link]);
   report_.timeline.changes.push_back(
       {now_s, static_cast<int>(topology_.links[link].site),
-       fmt::format("{}: {}", topology_.links[link].name, to_string(to_lever(to)))});
+       fmt::format("{}: {}", topology_.links[link].name, to_string(to_action(to)))});
 }
 
 void Scribe::note_second(const Health& health, const internet::Links& links, report::Second second,

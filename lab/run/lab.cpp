@@ -140,11 +140,12 @@ void Lab::wait_for(const std::function<std::string()>& what, Duration patience,
 
 std::vector<std::string> Lab::silent_sites() {
   std::vector<std::string> names;
-  for (const internet::Site& site : layout_.topology.sites) {
+  for (world::SiteIndex index = 0; const internet::Site& site : layout_.topology.sites) {
+    const bool is_whole = world_.machines_in_use(index++) == layout_.site_size();
     const auto announces = [&](world::LinkIndex link) {
       return world_.routing().announcements()[link].has_value();
     };
-    if (!std::ranges::all_of(site.links, announces)) names.push_back(site.name);
+    if (!is_whole || !std::ranges::all_of(site.links, announces)) names.push_back(site.name);
   }
   return names;
 }

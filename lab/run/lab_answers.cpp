@@ -47,6 +47,7 @@ Json Lab::describe(world::NetworkIndex network) {
   const world::LinkIndex link = world_.routing().route(network).link;
   Json answer{{"url", layout_.service_url()},
               {"dashboard", options_.dashboard.url},
+              {"time_s", to_seconds(Clock::now() - zero())},
               {"flood_pps", world_.flood_pps()},
               {"network",
                {{"index", network},
@@ -64,9 +65,11 @@ Json Lab::describe(world::NetworkIndex network) {
                {"address", station.address.to_string()},
                {"running", node.is_running()}};
     if (station.role == world::Role::site) {
-      entry["load"] = world_.congestion().utilisation(index);
-      entry["connections"] = static_cast<int>(clients[index]);
-      for (const world::LinkIndex each : layout_.topology.sites[index].links) {
+      const world::SiteIndex site = layout_.site_of(index);
+      if (layout_.site_size() > 1) entry["target"] = fmt::format("machine:{}", index);
+      entry["load"] = world_.congestion().utilisation(site);
+      entry["connections"] = static_cast<int>(clients[site] / layout_.site_size());
+      for (const world::LinkIndex each : layout_.topology.sites[site].links) {
         const internet::Announcement prepends = world_.routing().announcements()[each];
         entry["prepends"].push_back(prepends ? Json(*prepends) : Json());
       }

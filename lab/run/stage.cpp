@@ -56,7 +56,8 @@ history::Setup setup_of(const world::Layout& layout, std::string_view policy) {
                        .flood_scale = layout.flood_scale,
                        .backhaul_loss = scenario.sites.backhaul_loss,
                        .backhaul_shared = scenario.sites.backhaul_shared,
-                       .backhaul_round_trip = longest_backhaul_round_trip(layout)};
+                       .backhaul_round_trip = longest_backhaul_round_trip(layout),
+                       .site_size = scenario.sites.machines};
   for (const internet::Site& site : layout.topology.sites) {
     setup.sites.push_back({site.name, site.capacity_gbps * 1e9 / layout.flood_scale,
                            site.capacity_mpps * 1e6 / layout.flood_scale});
@@ -112,7 +113,7 @@ traffic::Stage stage_of(world::World& world, const Path& out) {
                        .markers = *Prefix::parse(world::kMarkers),
                        .rule_space = {*Prefix::parse("100.64.0.0/10"), *Prefix::parse("248.0.0.0/6")},
                        .inject = [&world](int site, ByteView packet) {
-                         world.wire().inject(world.layout().topology.sites[site].links.front(), packet);
+                         world.wire().inject(world.layout().cables_at(site).front(), packet);
                        }};
   for (world::StationIndex index = 0; index < layout.stations().size(); ++index)
     add_station(stage, world, index);

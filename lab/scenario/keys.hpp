@@ -15,11 +15,6 @@ constexpr Range kConnections{0, 1e9};
 constexpr Range kServiceMs{0, 600'000};
 constexpr Range kBodyBytes{1, 64 << 20};
 
-/// Stands in for the field of a key that the lab cannot play yet, and which may only have its default.
-struct OnlyDefault {
-  double value = 0;
-};
-
 void visit_keys(Scenario& scenario, auto& key) {
   key("name", scenario.name);
   key("seed", scenario.seed, {0, 0x1p63});
@@ -33,9 +28,14 @@ void visit_keys(Internet& internet, auto& key) {
   key("damping_share", internet.damping_share, kShare);
   key("ignore_prepend_share", internet.ignore_prepend_share, kShare);
   key("map_error", internet.map_error, kShare);
-  key("distant_damping_share", OnlyDefault{0});
-  key("flowspec_share", OnlyDefault{0});
-  key("flowspec_rules", OnlyDefault{100});
+  key("distant_damping_share", internet.distant_damping_share, kShare);
+  key("exits_per_region", internet.exits_per_region, {1, 16});
+  key("main_provider_share", internet.main_provider_share, kShare);
+  key("strip_prepend_share", internet.strip_prepend_share, kShare);
+  key("hidden_metric_km", internet.hidden_metric_km, {0, 40'000});
+  key("path_hunting_share", internet.path_hunting_share, kShare);
+  key("flowspec_share", internet.flowspec_share, kShare);
+  key("flowspec_rules", internet.flowspec_rules, {0, 1000});
   key("flip_share", internet.flip_share, kShare);
 }
 
@@ -43,7 +43,7 @@ void visit_keys(Sites& sites, auto& key) {
   key("count", sites.count, {1, 1000});
   key("capacity_gbps", sites.capacity_gbps, {0.001, 1e6});
   key("capacity_mpps", sites.capacity_mpps, {0.001, 1e6});
-  key("machines", OnlyDefault{1});
+  key("machines", sites.machines, {1, 16});
   key("link_share", sites.link_share, {0.01, 1});
   key("backhaul_loss", sites.backhaul_loss, kShare);
   key("backhaul_shared", sites.backhaul_shared);
@@ -108,8 +108,8 @@ void visit_keys(Attack& attack, auto& key) {
   key("vectors", attack.vectors);
   key("pulse_s", attack.pulse, kSpan);
   key("move_every_s", attack.move_every_s, kTime);
-  key("aim_every_s", OnlyDefault{0});
-  key("reserve", OnlyDefault{2});
+  key("aim_every_s", attack.aim_every_s, kTime);
+  key("reserve", attack.reserve, {1, 1000});
   key("connections_per_s", attack.connections_per_s, kRate);
   key("bot_addresses", attack.bot_addresses, {1, kConnections.max});
   key("bot_behaviour", attack.bot_behaviour);

@@ -28,13 +28,6 @@ class KeyReader {
     if (const auto value = table_.find(key)) read(*value, field);
   }
 
-  void operator()(std::string_view key, OnlyDefault only) {
-    const auto value = table_.find(key);
-    if (value && value->number(0, kConnections.max) != only.value) {
-      value->fail(fmt::format("must be {}: the lab cannot play any other value yet", only.value));
-    }
-  }
-
  private:
   static void read(const TomlValue& value, std::string& out) { out = value.text(); }
   static void read(const TomlValue& value, bool& out) { out = value.boolean(); }

@@ -18,7 +18,8 @@ double Attack::intensity(double time_s) const {
 }
 
 int Scenario::count_of(NodeKind kind) const {
-  const std::array counts{sites.count, origins.count, origins.count * origins.gateways, kControllerCount};
+  const std::array counts{sites.count, origins.count, origins.count * origins.gateways, kControllerCount,
+                          sites.count * sites.machines};
   return counts[static_cast<size_t>(kind)];
 }
 

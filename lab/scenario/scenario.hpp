@@ -34,6 +34,14 @@ struct Internet {
   double damping_share = 0.1;
   double ignore_prepend_share = 0.1;
   double map_error = 0.15;
+  double distant_damping_share = 0;
+  int exits_per_region = 1;
+  double main_provider_share = 0;
+  double strip_prepend_share = 0;
+  double hidden_metric_km = 1000;
+  double path_hunting_share = 0;
+  double flowspec_share = 0;
+  int flowspec_rules = 100;
   double flip_share = 0.01;
 };
 
@@ -41,6 +49,7 @@ struct Sites {
   int count = 60;
   double capacity_gbps = 3000;  ///< Of all sites together.
   double capacity_mpps = 1350;
+  int machines = 1;  ///< At each site, which share its filter's capacity. They are numbered site by site.
   double link_share = 1;
   double backhaul_loss = 0;
   bool backhaul_shared = false;
@@ -133,7 +142,9 @@ struct Attack {
   double spoof_clean_share = 0.05;
   std::array<double, kVectorCount> vectors{0.4, 0.25, 0.2, 0.15};  ///< By Vector; they sum to 1.
   std::optional<Pulse> pulse;
-  double move_every_s = 0;  ///< 0 means never.
+  double move_every_s = 0;  ///< 0 means never, as for the next.
+  double aim_every_s = 0;
+  double reserve = 2;  ///< When it aims, its bots could send this many times its rate.
   double connections_per_s = 0;
   std::int64_t bot_addresses = 200'000;
   BotBehaviour bot_behaviour = BotBehaviour::idle;
@@ -143,7 +154,7 @@ struct Attack {
   [[nodiscard]] double intensity(double time_s) const;
 };
 
-enum class NodeKind : std::uint8_t { site, origin, gateway, controller };
+enum class NodeKind : std::uint8_t { site, origin, gateway, controller, machine };
 enum class Pick : std::uint8_t { index, all, random, busiest, hottest, region, leader };
 
 /// "KIND:PICK". Gateways are numbered across origins: those of origin 0 first.

@@ -38,7 +38,6 @@ Target read_target(const config::TomlValue& value, const Scenario& scenario) {
         value.text()));
   }
 
-  if (parts[1] == "machine") value.fail("names a machine, but the lab cannot play sites of several yet");
   Target target{.kind = read_word<NodeKind>(value, parts[1])};
   const int nodes = scenario.count_of(target.kind);
   if (parts[2].matched) {
@@ -54,7 +53,8 @@ Target read_target(const config::TomlValue& value, const Scenario& scenario) {
   } else {
     target.pick = read_word<Pick>(value, parts.str(3) + parts.str(4));
     // A scenario should still run when --set shrinks the mesh.
-    if (parts[5].matched) target.count = std::min(nodes, std::stoi(parts[5]));
+    const int most = target.kind == NodeKind::machine ? scenario.sites.count : nodes;
+    if (parts[5].matched) target.count = std::min(most, std::stoi(parts[5]));
   }
   if (target.pick == Pick::leader && target.kind != NodeKind::controller) {
     value.fail(fmt::format("names {}, but no {} is the {}", text, parts.str(1), word_for(target.pick)));

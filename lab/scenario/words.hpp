@@ -20,7 +20,8 @@ template <>
 inline const std::vector<std::string_view> kWords<BotBehaviour>{
     "idle", "slow", "requests", "one-shot", "sleeper", "handshakes", "hoard"};
 template <>
-inline const std::vector<std::string_view> kWords<NodeKind>{"site", "origin", "gateway", "controller"};
+inline const std::vector<std::string_view> kWords<NodeKind>{"site", "origin", "gateway", "controller",
+                                                            "machine"};
 template <>
 inline const std::vector<std::string_view> kWords<Pick>{"",        "all",    "random", "busiest",
                                                         "hottest", "region", "leader"};

@@ -24,8 +24,6 @@ class KeyWriter {
     if (field) (*this)(key, *field);
   }
 
-  void operator()(std::string_view /*key*/, OnlyDefault /*only*/) {}
-
   void section(std::string_view header, auto& keys) {
     text += fmt::format("\n[{}]\n", header);
     visit_keys(keys, *this);

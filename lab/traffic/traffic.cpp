@@ -23,7 +23,8 @@ struct Traffic::Parts {
   Stage stage;
   history::Recorder& recorder;
 
-  Boundary boundary{stage, scenario.clients.tls, static_cast<size_t>(scenario.sites.count), population,
+  Boundary boundary{stage, scenario.clients.tls,
+                    static_cast<size_t>(scenario.count_of(scenario::NodeKind::machine)), population,
                     recorder};
   Markers markers{stage.markers, stage.witness, stage.witnesses};
 

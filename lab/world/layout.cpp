@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "lab/internet/geography.hpp"
 #include "lab/internet/routing.hpp"
 
@@ -72,15 +74,19 @@ int Layout::machine_of(Role role, int index, int all, int turn) const {
 
 void Layout::add_sites() {
   const int first_turn = scenario.origins.count + scenario::kControllerCount;
-  for (int index = 0; const internet::Site& site : topology.sites) {
-    stations_.push_back({site.name, Role::site, index, -1, site.region, site.location,
-                         backhaul_address(1, 0, 1 + index), placement.machine_of_turn(first_turn + index)});
-    ++index;
+  for (int turn = first_turn; const internet::Site& site : topology.sites) {
+    for (std::uint32_t place = 0; place < site_size(); ++place) {
+      const int index = static_cast<int>(stations_.size());
+      stations_.push_back({site_size() == 1 ? site.name : fmt::format("{}-m{}", site.name, place), Role::site,
+                           index, -1, site.region, site.location, backhaul_address(1, 0, 1 + index),
+                           placement.machine_of_turn(turn)});
+    }
+    ++turn;
   }
   if (placement.groups.empty()) return;
   const MachineGroup group = placement.groups.at(Role::site);
-  for (SiteIndex site = 0; const int bin : deal_evenly(expected_loads(scenario, topology), group.count))
-    stations_[site++].machine = group.first + bin;
+  const std::vector<int> bins = deal_evenly(expected_loads(scenario, topology), group.count);
+  for (Station& station : stations_) station.machine = group.first + bins[site_of(station.index)];
 }
 
 void Layout::add_origins() {
@@ -135,9 +141,23 @@ std::optional<StationIndex> Layout::station_at(std::uint32_t address) const {
 std::vector<LinkIndex> Layout::links_on(int machine) const {
   std::vector<LinkIndex> links;
   for (LinkIndex link = 0; link < topology.links.size(); ++link) {
-    if (stations_[topology.links[link].site].machine == machine) links.push_back(link);
+    if (holder_of(topology.links[link].site) == machine) links.push_back(link);
   }
   return links;
+}
+
+std::vector<CableIndex> Layout::cables_of(LinkIndex link) const {
+  std::vector<CableIndex> cables(site_size());
+  std::iota(cables.begin(), cables.end(), first_cable(link));
+  return cables;
+}
+
+std::vector<CableIndex> Layout::cables_at(StationIndex station) const {
+  std::vector<CableIndex> cables;
+  if (stations_[station].role != Role::site) return cables;
+  for (const LinkIndex link : topology.sites[site_of(station)].links)
+    cables.push_back(first_cable(link) + station % site_size());
+  return cables;
 }
 
 Endpoint Layout::service() const {
@@ -152,17 +172,17 @@ std::uint32_t Layout::cap_rps() const {
   return std::max(1.0, std::round(scenario.origins.cap_rps / scale));
 }
 
-IpAddress Layout::neighbour_address(LinkIndex link) {
-  return IpAddress::from_v4(kFirstLinkAddress + 2 * link);
+IpAddress Layout::neighbour_address(CableIndex cable) {
+  return IpAddress::from_v4(kFirstLinkAddress + 2 * cable);
 }
 
-IpAddress Layout::site_address(LinkIndex link) {
-  return IpAddress::from_v4(kFirstLinkAddress + 2 * link + 1);
+IpAddress Layout::site_address(CableIndex cable) {
+  return IpAddress::from_v4(kFirstLinkAddress + 2 * cable + 1);
 }
 
-std::optional<LinkIndex> Layout::link_at(std::uint32_t address) const {
-  const LinkIndex link = (address - kFirstLinkAddress) / 2;
-  return link < topology.links.size() ? std::optional(link) : std::nullopt;
+std::optional<CableIndex> Layout::cable_at(std::uint32_t address) const {
+  const CableIndex cable = (address - kFirstLinkAddress) / 2;
+  return cable < cable_count() ? std::optional(cable) : std::nullopt;
 }
 
 std::string Layout::device_of(LinkIndex link) const {

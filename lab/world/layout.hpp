@@ -1,7 +1,7 @@
 // Who is where in the lab, and at which address. Every address is a reserved one:
 //
 //   203.0.113.0/24  the anycast prefix        10.0.0.0/8     the backhaul
-//   240.0.0.0/5     the source networks       172.16.0.0/12  a /31 between each site and neighbour
+//   240.0.0.0/5     the source networks       172.16.0.0/12  a /31 for each cable
 //   198.18.0.0/16   the sources of probes     100.64.0.0/10 and 248.0.0.0/6  what churned rules cover
 #pragma once
 
@@ -17,6 +17,9 @@ using internet::LinkIndex;
 using internet::NetworkIndex;
 using internet::SiteIndex;
 using StationIndex = std::uint32_t;
+/// A link has a cable from its neighbour's router to each of the site's machines. They are numbered link by
+/// link.
+using CableIndex = std::uint32_t;
 
 constexpr std::uint32_t kMeshAsn = 64496;
 constexpr std::string_view kAnycastPrefix = "203.0.113.0/24";
@@ -27,7 +30,7 @@ constexpr std::string_view kMarkers = "198.18.0.0/16";
 constexpr std::uint16_t kApplicationPort = 8080;
 constexpr std::uint16_t kSmallMtu = 1280;
 
-/// A machine on the backhaul. The operator sits at the console.
+/// A host on the backhaul. Each machine of a site is one. The operator sits at the console.
 struct Station {
   std::string name;
   Role role = Role::site;
@@ -57,7 +60,7 @@ class Layout {
   const Placement placement;
   const internet::Topology topology;
 
-  /// Sites come first, so a site's index is also its station's.
+  /// The sites' machines come first, site by site, so such a machine's index is also its station's.
   [[nodiscard]] const std::vector<Station>& stations() const { return stations_; }
   [[nodiscard]] std::vector<StationIndex> with_role(Role role) const;
   [[nodiscard]] std::optional<StationIndex> station_at(std::uint32_t address) const;
@@ -69,6 +72,22 @@ class Layout {
 
   [[nodiscard]] std::vector<LinkIndex> links_on(int machine) const;
 
+  [[nodiscard]] std::uint32_t site_size() const { return scenario.sites.machines; }
+  [[nodiscard]] SiteIndex site_of(StationIndex station) const { return station / site_size(); }
+  /// The real machine that holds all of a site.
+  [[nodiscard]] int holder_of(SiteIndex site) const { return stations_[size_t{site} * site_size()].machine; }
+  [[nodiscard]] bool holds(SiteIndex site) const { return holder_of(site) == placement.machine; }
+
+  [[nodiscard]] CableIndex cable_count() const { return topology.links.size() * site_size(); }
+  [[nodiscard]] CableIndex first_cable(LinkIndex link) const { return link * site_size(); }
+  [[nodiscard]] std::vector<CableIndex> cables_of(LinkIndex link) const;
+  /// In the order of its site's links. Other stations have none.
+  [[nodiscard]] std::vector<CableIndex> cables_at(StationIndex station) const;
+  [[nodiscard]] LinkIndex link_of(CableIndex cable) const { return cable / site_size(); }
+  [[nodiscard]] StationIndex station_of(CableIndex cable) const {
+    return topology.links[link_of(cable)].site * site_size() + cable % site_size();
+  }
+
   [[nodiscard]] Endpoint service() const;
   [[nodiscard]] std::string service_url() const;
   /// An origin's cap at this scale.
@@ -76,11 +95,11 @@ class Layout {
   /// The network with the most clients.
   [[nodiscard]] NetworkIndex home_network() const { return home_network_; }
 
-  [[nodiscard]] static IpAddress neighbour_address(LinkIndex link);
-  [[nodiscard]] static IpAddress site_address(LinkIndex link);
-  /// The link that has this address at either end.
-  [[nodiscard]] std::optional<LinkIndex> link_at(std::uint32_t address) const;
-  /// The name of a link's device at its site.
+  [[nodiscard]] static IpAddress neighbour_address(CableIndex cable);
+  [[nodiscard]] static IpAddress site_address(CableIndex cable);
+  /// The cable that has this address at either end.
+  [[nodiscard]] std::optional<CableIndex> cable_at(std::uint32_t address) const;
+  /// The name of a link's device at each machine of its site.
   [[nodiscard]] std::string device_of(LinkIndex link) const;
 
   /// A network's first address, from which its ICMP errors come.

@@ -41,8 +41,8 @@ Outside::Outside(const Layout& layout, const traffic::Population& population, Wi
 void Outside::set_up_routers() {
   UniqueFd device = routers_.add_device("links", Framing::ip);
   auto lines = bring_up("links", "192.0.2.1/32");
-  for (LinkIndex link = 0; link < layout_.topology.links.size(); ++link) {
-    lines.push_back(fmt::format("address add {}/31 dev links", Layout::neighbour_address(link).to_string()));
+  for (CableIndex cable = 0; cable < layout_.cable_count(); ++cable) {
+    lines.push_back(fmt::format("address add {}/31 dev links", Layout::neighbour_address(cable).to_string()));
   }
   routers_.configure(lines);
   wire_.plug(kRoutersPort, std::move(device));

@@ -13,11 +13,18 @@ constexpr Duration kNotableLateness = 50ms;
 
 /// Rules are judged to the millisecond against a withdrawal, so the lab's own delay in reading it must not
 /// count.
-Instant when_sent(const LinkTally& link, Instant heard) {
+Instant when_sent(std::uint32_t sent_ms, Instant heard) {
   const auto whole_ms = std::chrono::floor<std::chrono::milliseconds>(heard);
   const std::chrono::milliseconds age(static_cast<std::uint32_t>(whole_ms.time_since_epoch().count()) -
-                                      link.bgp_sent_ms);
+                                      sent_ms);
   return age < kMostLateness ? whole_ms - age : heard;  // An older one means that the hold time ran out.
+}
+
+Treated totals_of(const TreatmentTally& tally) {
+  Treated totals;
+  for (size_t i = 0; i < kTreatmentCount; ++i)
+    totals[i] = {static_cast<double>(tally.packets[i]), static_cast<double>(tally.bytes[i])};
+  return totals;
 }
 
 }  // namespace
@@ -28,6 +35,7 @@ World::World(const Layout& layout, const traffic::Population& population, histor
       recorder_(recorder),
       node_options_(std::move(node_options)),
       routing_(layout.topology, layout.scenario.seed),
+      adjacencies_(layout.cable_count()),
       heard_(layout.topology.links.size()),
       congestion_(layout, population),
       backhaul_(std::make_shared<Backhaul>(make_backhaul(layout, {}))),
@@ -35,13 +43,36 @@ World::World(const Layout& layout, const traffic::Population& population, histor
       wire_(layout, population, std::move(taps), trunk,
             conditions_at(born_, std::vector<Volume>(layout.topology.links.size()))),
       outside_(layout, population, wire_),
-      sflow_(layout, [this](LinkIndex link, ByteView packet) { wire_.inject(link, packet); }),
+      sflow_(layout, [this](CableIndex cable, ByteView packet) { wire_.inject(cable, packet); }),
       fleet_(power_on_hosts()),
       console_(*fleet_.at(layout.console()).host(), node_options_.program),
-      speakers_(layout, outside_.routers(), [this](LinkIndex link, internet::Announcement held, Instant at) {
-        record_announcement(link, held, when_sent(wire_.tally(link), at));
-        hear(link, held);
-      }) {}
+      speakers_(layout, outside_.routers(), std::bind_front(&World::follow_session, this)) {}
+
+void World::follow_session(CableIndex cable, const Adjacency& adjacency, Instant at) {
+  const Adjacency before = std::exchange(adjacencies_[cable], adjacency);
+  if (before.announcement != adjacency.announcement)
+    record_announcement(cable, adjacency.announcement, when_sent(wire_.bgp_sent_ms(cable), at));
+  const LinkIndex link = layout_.link_of(cable);
+  const auto machines = std::span(adjacencies_).subspan(layout_.first_cable(link), layout_.site_size());
+  if (before.flows != adjacency.flows) flow_routers_.hear(link, machines, at);
+  const Multipath route(machines);
+  wire_.tally(link).next_hops = route.next_hops;
+  hear(link, route.best);
+}
+
+void World::miss_bfd(StationIndex station) {
+  for (const CableIndex cable : layout_.cables_at(station)) speakers_.miss_bfd(cable);
+}
+
+// A link on which nobody announces says nothing of who is at work, unless all are so.
+std::uint32_t World::machines_in_use(SiteIndex site) {
+  if (!layout_.holds(site)) return layout_.site_size();
+  MachineSet announcing = 0;
+  MachineSet any = 0;
+  for (const LinkIndex link : layout_.topology.sites[site].links)
+    (heard(link) ? announcing : any) |= wire_.tally(link).next_hops;
+  return std::popcount(announcing != 0 ? announcing : any);
+}
 
 Fleet World::power_on_hosts() {
   Fleet fleet;
@@ -61,19 +92,24 @@ internet::Announcement World::heard(LinkIndex link) {
   return heard_[link];
 }
 
-void World::record_announcement(LinkIndex link, internet::Announcement announcement, Instant at) {
-  const SiteIndex site = layout_.topology.links[link].site;
-  const LinkIndex neighbour = link - layout_.topology.sites[site].links.front();
-  recorder_.add(history::Announcement{at, static_cast<int>(site), static_cast<int>(neighbour),
-                                      announcement.has_value(), announcement.value_or(0)});
+void World::record_announcement(CableIndex cable, internet::Announcement announcement, Instant at) {
+  const LinkIndex link = layout_.link_of(cable);
+  const LinkIndex neighbour = link - layout_.topology.sites[layout_.topology.links[link].site].links.front();
+  recorder_.add(history::Announcement{at, static_cast<int>(layout_.station_of(cable)),
+                                      static_cast<int>(neighbour), announcement.has_value(),
+                                      announcement.value_or(0)});
 }
 
 void World::tick(Instant now) {
   move_routes(now);
+  for (SiteIndex site = 0; site < layout_.topology.sites.size(); ++site)
+    congestion_.set_machine_share(site, static_cast<double>(machines_in_use(site)) / layout_.site_size());
+  const std::vector<SharedFlowRoutes> flows = flow_routers_.in_force(now);
   std::vector<Volume> clean;
   for (LinkIndex link = 0; link < layout_.topology.links.size(); ++link) {
     const LinkTally& tally = wire_.tally(link);
     clean.push_back({static_cast<double>(tally.clean_packets), static_cast<double>(tally.clean_bytes)});
+    congestion_.set_flows(link, flows[link], totals_of(tally.clean_treated), totals_of(tally.flood_treated));
   }
   wire_.publish(conditions_at(now, clean));
   if (now - recorded_ >= 1s - kTickPeriod / 2) {
@@ -123,11 +159,12 @@ void World::record_load(Instant now) {
   const Duration span = now - recorded_;
   flood_pps_ = 0;
   for (SiteIndex site = 0; site < recorded_totals_.size(); ++site) {
-    if (!layout_.is_here(site)) continue;
+    if (!layout_.holds(site)) continue;
     SiteTotals totals;
     for (const LinkIndex link : layout_.topology.sites[site].links) {
       totals.offered += congestion_.totals()[link].offered;
       totals.flood_offered += congestion_.totals()[link].flood_offered;
+      totals.flood_upstream += congestion_.totals()[link].flood_upstream;
       totals.flood_due += congestion_.totals()[link].flood_passed;
       totals.flood_delivered += static_cast<double>(wire_.tally(link).flood_packets);
     }
@@ -136,7 +173,8 @@ void World::record_load(Instant now) {
     const double delivered = totals.flood_delivered - before.flood_delivered;
     recorder_.add(history::SiteLoad{now, span, static_cast<int>(site), rate.bytes * 8, rate.packets,
                                     totals.flood_offered - before.flood_offered,
-                                    totals.flood_due - before.flood_due, delivered});
+                                    totals.flood_due - before.flood_due, delivered,
+                                    totals.flood_upstream - before.flood_upstream});
     flood_pps_ += delivered / to_seconds(span);
   }
 }

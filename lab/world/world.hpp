@@ -9,6 +9,7 @@
 #include "lab/world/flood/gateway_tap.hpp"
 #include "lab/world/mesh/membership.hpp"
 #include "lab/world/neighbours/bgp_speakers.hpp"
+#include "lab/world/neighbours/flow_routers.hpp"
 #include "lab/world/neighbours/sflow_agents.hpp"
 #include "lab/world/outside.hpp"
 #include "lab/world/wire/backhaul.hpp"
@@ -29,7 +30,11 @@ class World {
   /// What a neighbour now holds. Any thread may call it.
   void hear(LinkIndex link, internet::Announcement announcement);
   [[nodiscard]] internet::Announcement heard(LinkIndex link);
-  void record_announcement(LinkIndex link, internet::Announcement announcement, Instant at);
+  void record_announcement(CableIndex cable, internet::Announcement announcement, Instant at);
+  /// The routers' BFD will notice that this machine of a site has died.
+  void miss_bfd(StationIndex station);
+  /// How many of its machines the site's routers send to. All, for a site that another real machine holds.
+  [[nodiscard]] std::uint32_t machines_in_use(SiteIndex site);
   /// Until this is called, every network follows a change at once and forgives flaps.
   void end_start_up() { starting_up_ = false; }
 
@@ -60,11 +65,13 @@ class World {
   struct SiteTotals {
     Volume offered;
     double flood_offered = 0;
+    double flood_upstream = 0;
     double flood_due = 0;
     double flood_delivered = 0;
   };
 
   Fleet power_on_hosts();
+  void follow_session(CableIndex cable, const Adjacency& adjacency, Instant at);
   void move_routes(Instant now);
   std::shared_ptr<const Conditions> conditions_at(Instant now, const std::vector<Volume>& clean);
   void follow_open_flows(Instant now);
@@ -79,9 +86,11 @@ class World {
   bool starting_up_ = true;
 
   internet::Routing routing_;
+  std::vector<Adjacency> adjacencies_;  // By cable, for the speakers' thread alone.
   std::mutex hearing_;
   std::vector<internet::Announcement> heard_;
   std::vector<std::pair<LinkIndex, internet::Announcement>> news_;
+  FlowRouters flow_routers_{layout_};
   Congestion congestion_;
   Impairments impairments_;
   std::shared_ptr<const Backhaul> backhaul_;

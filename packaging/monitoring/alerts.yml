@@ -4,12 +4,10 @@ groups:
     rules:
       - alert: SeawallAttackBegan
         expr: >-
-          sum(max without (via) (rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m])))
-          > 1000 + 10 * sum(avg_over_time(max without (via) (rate(seawall_filter_packets_total{outcome=~"dropped|answered"}[1m]))[1h:1m] offset 5m))
-        for: 15s
+          max by (kind) (seawall_attack_open) == 1
         labels: { severity: info }
         annotations:
-          summary: "The filters are turning away ten times their usual packets. Nothing needs doing unless another alert follows."
+          summary: "An attack of the kind {{ $labels.kind }} has begun. Nothing needs doing unless another alert follows. See `seawall attacks`."
       - alert: SeawallClientsLate
         expr: >-
           max(seawall_steering_missed_share) > 0.02
@@ -19,7 +17,9 @@ groups:
           summary: "Full links make over 2% of requests late, and steering has not cured it. See `seawall steering`."
       - alert: SeawallOriginsRefusing
         expr: >-
-          sum(rate(seawall_cap_requests_total{outcome="refused"}[1m])) > 0 or max(seawall_cap_door_open) == 0
+          sum by (service) (rate(seawall_service_requests_total{outcome="refused"}[1m]))
+          > 0.01 * sum by (service) (rate(seawall_service_requests_total{outcome!="bot"}[1m]))
+          or max(seawall_cap_door_open) == 0
           or sum(rate(seawall_filter_packets_total{verdict="syn_refused"}[1m])) > 0
           or sum(rate(seawall_proxy_no_room_total[1m])) > 0
           or sum(rate(seawall_proxy_refusals_total{reason=~"gateway_busy|no_application"}[1m])) > 0
@@ -27,6 +27,14 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Clients are refused for want of room at the origins. See `seawall status`."
+      - alert: SeawallRequestsFailing
+        expr: >-
+          sum by (service) (rate(seawall_service_requests_total{outcome="failed"}[1m]))
+          > 0.05 * sum by (service) (rate(seawall_service_requests_total{outcome!="bot"}[1m]))
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Over 5% of requests to {{ $labels.service }} get a server error or no answer."
       - alert: SeawallSitesDark
         expr: >-
           (sum(max by (instance) (seawall_bgp_announcing)) or vector(0))

@@ -1,1 +1,1 @@
-seawall_library(admission node)
+seawall_library(admission ipc node)

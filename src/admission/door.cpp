@@ -23,6 +23,22 @@ double light_load(const Load& load) {
   return load.asked(kHeavy) / load.home;
 }
 
+// It falls as this origin rises above both a comfortable load and the mesh's mean. Some origin is always at
+// or below the mean, so some gateway always wants a connection.
+double share_wanted(const Surroundings& loads) {
+  // A connection should be placed well before its requests show. So as far as the mesh's connections are new,
+  // they are taken to be all alike, and just busy enough to load it comfortably.
+  const Load& mesh = loads.mesh;
+  const double connections = std::max(mesh.connections, 100.0);
+  const double unseen = kComfortableLoad * mesh.home * mesh.new_connections / connections;
+  const auto expected = [&, level = mesh.level()](const Load& part) {
+    return (part.asked(level) + unseen * part.connections / connections) / part.home;
+  };
+  const double level = std::max(kComfortableLoad, expected(mesh));
+  return std::min(taper(expected(loads.origin), level, kBalancingBand),
+                  taper(expected(loads.gateway), level, kSiblingBand));
+}
+
 }  // namespace
 
 // A permit that nobody is waiting for is lost for good. So the door aims not at a rate, which chance
@@ -42,25 +58,6 @@ double Door::share_that_fits(const Surroundings& loads, const Tick& tick) {
   const double spare = tick.share * (1 - all.staying / all.home);
   const double missing = kBacklog * reserve_for(tick.share) - loads.gateway.waiting;
   return std::clamp((spare + missing / kRefillS) / knocking, 0.0, 1.0);
-}
-
-// It falls as this origin rises above both a comfortable load and the mesh's mean. Some origin is always at
-// or below the mean, so some gateway always wants a connection.
-double Door::share_wanted(const Surroundings& loads, const Tick& tick) {
-  // A connection should be placed well before its requests show. So as far as the mesh's connections are new,
-  // they are taken to be all alike, and just busy enough to load it comfortably.
-  const Load& mesh = loads.mesh;
-  const double connections = std::max(mesh.connections, 100.0);
-  const double unseen = kComfortableLoad * mesh.home * mesh.new_connections / connections;
-  const auto expected = [&, level = mesh.level()](const Load& part) {
-    return (part.asked(level) + unseen * part.connections / connections) / part.home;
-  };
-  // In a rush the others' reports are out of date, and each gateway would think itself the fullest.
-  earlier_connections_.add(mesh.connections, tick.elapsed);
-  const double growth = std::max(1.0, mesh.connections / (earlier_connections_.value + 1));
-  const double level = std::max(kComfortableLoad, expected(mesh)) * growth;
-  return std::min(taper(expected(loads.origin), level, kBalancingBand),
-                  taper(expected(loads.gateway), level, kSiblingBand));
 }
 
 // Connections last for minutes, so an origin that filled up while another was away would stay full that long.
@@ -83,15 +80,15 @@ void Door::update(const Surroundings& loads, const Tick& tick) {
     return;
   }
   const double fits = share_that_fits(loads, tick);
-  const double wanted = share_wanted(loads, tick);
-  const double threshold = rationing_ ? kBusyLoad : kFullLoad;
+  const double wanted = share_wanted(loads);
   // Once it is rationing, a lull at one origin must not let in all who are knocking.
-  rationing_ = fits < 1 && (rationing_ || light_load(loads.origin) > threshold) &&
-               loads.mesh.demand.below(kHeavy) > threshold * loads.mesh.home;
+  rationing_ = fits < 1 && (rationing_ || light_load(loads.origin) > kFullLoad) &&
+               loads.mesh.demand.below(kHeavy) > (rationing_ ? kBusyLoad : kFullLoad) * loads.mesh.home;
   moving_share_ = share_to_move(loads, tick);
   room_ = rationing_ ? flows::Room{0, fits} : flows::Room{moving_share_ > 0 ? 0 : wanted, 1};
   // A gateway that has withdrawn has lent its share, and the newcomers that fit are its siblings' to take.
-  if (!loads.gateway.takes_clients && loads.origin.takes_clients && light_load(loads.origin) > kBusyLoad)
+  if (!rationing_ && !loads.gateway.takes_clients && loads.origin.takes_clients &&
+      light_load(loads.origin) > kComfortableLoad)
     room_ = {};
   room_ = {std::min(room_.wanted, tick.widest_opening), std::min(room_.bearable, tick.widest_opening)};
 }

@@ -36,13 +36,11 @@ class Door {
 
  private:
   double share_that_fits(const Surroundings& loads, const Tick& tick);
-  double share_wanted(const Surroundings& loads, const Tick& tick);
   double share_to_move(const Surroundings& loads, const Tick& tick);
 
   Average first_requests_{1.5};
   Average recent_opening_{0.7};
   Average past_opening_{1.5};
-  Average earlier_connections_{0.2};
   Average lasting_excess_{2};
 
   flows::Room room_;

@@ -11,6 +11,9 @@ constexpr double kBusyLoad = 0.9;
 /// And above this one, some must be.
 constexpr double kFullLoad = 0.97;
 
+/// Above this share of the sockets or flow entries, a source that holds many gets no more.
+constexpr double kVeryCrowded = 0.96;
+
 struct Load {
   double home = 0;
   Demand demand;
@@ -34,7 +37,7 @@ struct Load {
         lingering(report.lingering()),
         takes_clients(!report.withdrawn()) {
     std::ranges::copy(report.demand(), demand.by_weight.begin());
-    if (takes_clients) staying = report.has_later_requests() ? report.later_requests() : demand.by_weight[0];
+    if (takes_clients) staying = report.later_requests();
   }
 
   Load& operator+=(const Load& other) {

@@ -12,12 +12,14 @@ class Notary {
   explicit Notary(node::Node& node)
       : node_(node), teller_(node.loop(), 1s, [this](Instant now) { tell(now); }) {}
 
-  void on_message(const mesh::Peer& from, ByteView payload) {
+  void on_hearsay(const mesh::Peer& /*from*/, ByteView payload) {
+    if (const auto hearsay = mesh::decode<Hearsay>(payload))
+      book_.handle(*hearsay, node_.config(), Clock::now());
+  }
+
+  void on_stake(const mesh::Peer& from, ByteView payload) {
     const auto stake = mesh::decode<Stake>(payload);
-    if (stake && stake->format() == kHearsayFormat) {
-      if (const auto hearsay = mesh::decode<Hearsay>(payload))
-        book_.handle(*hearsay, node_.config(), Clock::now());
-    } else if (stake && from.role == config::Role::gateway && is_sane(*stake)) {
+    if (stake && from.role == config::Role::gateway && is_sane(*stake)) {
       const Attestation attestation = book_.handle(from.id, *stake, node_.config(), Clock::now());
       node_.mesh().send_message(from.id, mesh::Topic::attestations,
                                 as_bytes(attestation.SerializeAsString()));
@@ -30,7 +32,7 @@ class Notary {
     for (const config::Member* member : node_.config().members()) {
       const mesh::Peer* peer = node_.mesh().find_peer(member->id);
       if (peer != nullptr && peer->reachable)
-        node_.mesh().send_message(member->id, mesh::Topic::stakes, as_bytes(hearsay));
+        node_.mesh().send_message(member->id, mesh::Topic::hearsay, as_bytes(hearsay));
     }
   }
 
@@ -54,8 +56,9 @@ void hold_unread_records(mesh::Mesh& mesh) {
 
 void add_notary(node::Node& node) {
   if (node.self().role != config::Role::gateway) hold_unread_records(node.mesh());
-  node.mesh().on_receive(mesh::Topic::stakes,
-                         std::bind_front(&Notary::on_message, std::make_shared<Notary>(node)));
+  const auto notary = std::make_shared<Notary>(node);
+  node.mesh().on_receive(mesh::Topic::stakes, std::bind_front(&Notary::on_stake, notary));
+  node.mesh().on_receive(mesh::Topic::hearsay, std::bind_front(&Notary::on_hearsay, notary));
 }
 
 }  // namespace seawall::admission

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
+#include <atomic>
 #include <cstdint>
-#include <deque>
 
 #include "base/time.hpp"
 
@@ -11,32 +11,32 @@ namespace seawall::admission {
 /// The cap's second, and a thousandth for clocks that run at different rates.
 constexpr Duration kCoolingTime = 1001ms;
 
-/// Counts permits in use. The application receives a request at some moment between its permit being taken
-/// and its being known to have been read. So every request received within the last second still holds its
-/// permit, and a limit on permits held is a limit on receipts in any second, whatever the delays.
+/// Counts a gateway's permits in use. The application receives a request at some moment between its permit
+/// being taken and its being known to have been read. So every request received within the last second still
+/// holds its permit, and a limit on permits held is a limit on receipts in any second, whatever the delays.
+///
+/// All shards use one pool, without a lock. One that stops between any two steps can only leave a permit held
+/// for too long. Zeroed memory is an empty pool.
 class PermitPool {
  public:
-  void take() { ++unread_; }
-  void return_unused() { --unread_; }
-  void mark_read(Instant now) {
-    --unread_;
-    cooling_.push_back(now + kCoolingTime);
-  }
+  void take() { ++held_; }
+  void give_back(int count = 1) { held_ -= count; }
+  /// The permit comes free a cooling time after `read`.
+  void cool(Instant read);
+  void advance(Instant now);
 
-  void advance(Instant now) {
-    while (!cooling_.empty() && cooling_.front() <= now) cooling_.pop_front();
-  }
-
-  [[nodiscard]] std::uint32_t unread() const { return unread_; }
-  [[nodiscard]] std::uint32_t held() const { return unread_ + cooling_.size(); }
-  /// When that many more than one will have come free, as far as is known.
-  [[nodiscard]] Instant next_free(size_t more = 0) const {
-    return more < cooling_.size() ? cooling_[more] : Instant::max();
-  }
+  [[nodiscard]] int held() const { return held_; }
+  /// When `count` permits will have come free, or Instant::max() if that is not known to be by `limit`.
+  [[nodiscard]] Instant free_at(int count, Instant limit) const;
 
  private:
-  std::uint32_t unread_ = 0;
-  std::deque<Instant> cooling_;
+  using Millisecond = std::uint64_t;
+  static constexpr size_t kSlots = 2048;
+
+  std::atomic<int> held_;
+  std::atomic<Millisecond> swept_;
+  /// A ring. Each slot has a millisecond and the number of permits that come free then.
+  std::array<std::atomic<std::uint64_t>, kSlots> cooling_;
 };
 
 }  // namespace seawall::admission

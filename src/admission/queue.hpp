@@ -5,6 +5,7 @@
 #include <bit>
 #include <deque>
 
+#include "admission/counts.hpp"
 #include "admission/request.hpp"
 
 namespace seawall::admission {
@@ -19,20 +20,26 @@ class Queue {
     OnDecision on_decision;
   };
 
+  Queue(ShardIndex shard, Counts& counts) : shard_(shard), counts_(counts) {}
+
   void push(Waiter waiter) {
     occupied_ |= 1U << waiter.weight;
-    ++size_;
+    count(waiter.weight, 1);
     std::deque<Waiter>& line = by_weight_[waiter.weight];
+    insert(line, std::move(waiter));
+  }
+  static void insert(std::deque<Waiter>& line, Waiter waiter) {
     line.insert(std::ranges::upper_bound(line, waiter.deadline, {}, &Waiter::deadline), std::move(waiter));
   }
 
   /// The one of that weight whose deadline is first.
   [[nodiscard]] const Waiter& front(Weight weight) const { return by_weight_[weight].front(); }
+  [[nodiscard]] const Waiter& back(Weight weight) const { return by_weight_[weight].back(); }
   Waiter pop(Weight weight, bool newest = false) {
     Waiter waiter = std::move(newest ? by_weight_[weight].back() : by_weight_[weight].front());
     newest ? by_weight_[weight].pop_back() : by_weight_[weight].pop_front();
     if (by_weight_[weight].empty()) occupied_ &= ~(1U << weight);
-    --size_;
+    count(weight, -1);
     return waiter;
   }
 
@@ -40,19 +47,18 @@ class Queue {
   [[nodiscard]] Weight lightest(Weight from = 0) const {
     return std::min<int>(kWeights, from + std::countr_zero(std::uint64_t{occupied_} >> from));
   }
-  /// Needs a waiter.
-  [[nodiscard]] Weight heaviest() const { return std::bit_width(occupied_) - 1; }
 
   [[nodiscard]] size_t size() const { return size_; }
-  /// Those that a new request of this weight would wait behind.
-  [[nodiscard]] size_t ahead_of(Weight weight) const {
-    size_t count = 0;
-    for (Weight each = lightest(); each <= weight; each = lightest(each + 1))
-      count += by_weight_[each].size();
-    return count;
-  }
 
  private:
+  void count(Weight weight, int change) {
+    size_ += change;
+    counts_.add(shard_, Counts::kWaiting, change);
+    counts_.add(shard_, Counts::waiting_with(weight), change);
+  }
+
+  ShardIndex shard_;
+  Counts& counts_;
   std::array<std::deque<Waiter>, kWeights> by_weight_;
   std::uint32_t occupied_ = 0;
   size_t size_ = 0;

@@ -11,7 +11,7 @@ namespace seawall::admission {
 
 using config::NodeId;
 
-/// A request's whole stay: for its worker, the claim of its key, a permit and a detour. A refusal then comes
+/// A request's whole stay: for its shard, the claim of its key, a permit and a detour. A refusal then comes
 /// within 2 s.
 constexpr Duration kLongWait = 1500ms;
 
@@ -23,7 +23,7 @@ struct Request {
   };
 
   SourceId source;
-  size_t service = 0;       ///< From Supervisor::number_of().
+  size_t service = 0;       ///< From Counts::number_of().
   std::uint64_t route = 0;  ///< The same for requests that one handler is likely to get.
   Kind kind = Kind::brief;
   bool is_uploaded = false;      ///< From Shard::mark_uploaded().
@@ -74,8 +74,8 @@ struct Conditions {
   bool draining = false;
   bool takes_guests = true;
   bool lends = true;
-  /// Whether that connection's client is never to be evicted.
-  std::function<bool(std::uint64_t connection)> is_exempt;
+  /// Whether that client is never to be evicted.
+  std::function<bool(const IpAddress& client)> is_exempt;
 };
 
 }  // namespace seawall::admission

@@ -7,31 +7,35 @@ namespace {
 
 using Kind = Decision::Kind;
 
-/// A wait that is worth a trip to another origin. The claim of a key passes some of it.
-constexpr Duration kDetourWait = 300ms;
+/// A wait that is worth a trip to another origin. Twice that, if the others are full
+/// too.
+constexpr Duration kDetourWait = 150ms;
 /// For excess demand. A longer queue would serve no more requests, and make them all late.
 constexpr Duration kShortWait = 600ms;
+/// But light requests are what fills a lull, when the door is nearly shut.
+constexpr Duration kLightWait = 800ms;
 /// A detour takes a round trip and a new claim, so none begins with less than this left of the long wait.
 constexpr Duration kDetourTime = 600ms;
 
 // Permits taken in a bunch come free in a bunch, with a gap in which even the lightest request would wait. So
-// heavy sources take them at an even pace.
+// heavy sources, and all under excess demand, take them at an even pace.
 constexpr double kPace = 1.15;  // of the permits, a second
-constexpr Duration kBunch = 200ms;
+
+/// A queue of so many reserves is paced even before the supervisor has found its demand to be excess.
+constexpr double kVeryLongQueue = 2.5;
+
+/// How far ahead of the pace chance may take them.
+Duration bunch_for(int permits, double most_permits = HUGE_VAL) {
+  permits = std::max(permits, 1);
+  return 5ms + from_seconds(std::min(1.5 * std::sqrt(permits), most_permits) / permits);
+}
 
 /// Where lighter requests alone would fill the mesh, a heavier one runs only below this share of the permits.
 constexpr double kLull = 0.75;
 
-/// Requests that may last leave the rest of the places in flight to those that will not. So too with the
-/// permits, which a long-poll holds throughout if its application does not say when it has read it.
-constexpr double kLastingShare = 0.75;
-/// Nor can one route hold all, whatever its method: its requests may stay unread for each permit that others
-/// have left.
-constexpr std::uint32_t kUnreadForEachLeft = 3;
-/// Of its service's part it may take more, since a quick request is unread only for a moment.
-constexpr double kUnreadForEachLeftToItsService = 7;
+constexpr Duration kLookAgain = 10ms;
+
 constexpr double kUploadShare = 0.25;  // of the permits
-constexpr double kFewUploads = 4;
 /// An answer up to this size is always stored. Larger ones together may add as much for each permit.
 constexpr double kUsualAnswerBytes = 32 << 10;
 /// In one summary. Heavy sources come early in each tick, so they are among them.
@@ -42,11 +46,24 @@ float cost_of(const Request& request) {
   return request.eager ? 6 : 1;
 }
 
+Weight demand_weight(const Request& request, Weight weight) {
+  return request.first ? std::max(weight, kNewcomer) : weight;
+}
+
 }  // namespace
 
 double reserve_for(double permits) {
   return std::max(2 * std::sqrt(permits) + permits / 10, std::min(8.0, permits));
 }
+
+Shard::Shard(ShardIndex index, Counts& counts, const Sources& sources, std::uint64_t seed)
+    : index_(index),
+      counts_(counts),
+      sources_(sources),
+      random_(seed),
+      unread_(index, counts),
+      queue_(index, counts),
+      overdue_(index, counts) {}
 
 Usage& Shard::usage_of(SourceId source) {
   return usage_.size() < kMostSources || usage_.contains(source) ? usage_[source] : unlisted_ = {};
@@ -70,15 +87,26 @@ size_t Shard::hosts() const {
   return fewest;
 }
 
-size_t Shard::waiting() const {
-  size_t count = queue_.size() + overdue_.size();
-  for (const auto& [route, line] : held_back_) count += line.size();
-  return count;
+bool Shard::must_leave_room(SourceId source, double max_connections) const {
+  constexpr double kHeldForEachFree = 3;
+  const int open = counts_[Counts::kConnections];
+  if (!allowance_.crowded_by_flows && open <= kVeryCrowded * max_connections) return false;
+  return std::ranges::count(allowance_.evicted, source) > 0 ||
+         counts_[counts_.part_of(Counts::kConnections, source.value)] >
+             kHeldForEachFree * std::max(max_connections - open, 0.0);
 }
 
-Shard::ServiceState& Shard::state(size_t service) {
-  if (service >= services_.size()) services_.resize(service + 1);
-  return services_[service];
+void Shard::open(std::uint64_t connection, const IpAddress& client, bool can_evict) {
+  const SourceId source = connections_[connection] = source_of(client);
+  counts_.add(index_, Counts::kConnections, source.value, 1);
+  summary_.opened.push_back({connection, client, can_evict});
+}
+
+void Shard::close(std::uint64_t connection) {
+  const auto closed = connections_.extract(connection);
+  if (!closed) return;
+  counts_.add(index_, Counts::kConnections, closed.mapped().value, -1);
+  summary_.closed.push_back(connection);
 }
 
 bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
@@ -93,17 +121,17 @@ bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
 }
 
 Decision Shard::screen(const Request& request, Duration lag, Instant now) {
-  pool_.advance(now);
+  counts_.pool.advance(now);
   Weight weight = std::min(request.guest.value_or(0), kFlooder);
   if (!request.guest && !request.exempt) {
     weight = charge(request.source, Resource::requests, cost_of(request), now);
     summary_.first_requests += request.first && weight == 0 ? 1 : 0;
-    if (request.first && allowance_.overloaded) weight = std::max(weight, kNewcomer);
+    if (allowance_.overloaded) weight = demand_weight(request, weight);
     usage_of(request.source).repeats += request.first ? 0 : 1;
     usage_of(request.source).eager += request.eager ? 1 : 0;
     usage_of(request.source).ignored += request.eager && request.follows_refusal ? 1 : 0;
   }
-  ++summary_.asked.by_weight[weight];
+  ++summary_.asked.by_weight[demand_weight(request, weight)];
   summary_.guests += request.guest ? 1 : 0;
 
   const Strain::Relief relief = strain_.relieve(lag, weight);
@@ -114,6 +142,10 @@ Decision Shard::screen(const Request& request, Duration lag, Instant now) {
     decision = refuse(request, weight, Kind::slow_down);
   } else if (relief.refuse) {
     decision = refuse(request, weight, relief.close ? Kind::busy : Kind::over_cap);
+  } else if (const auto reason = obstacle(request, false)) {
+    decision = bar(request, weight, *reason);
+  } else if (terms(request.service).max_rps > 0 && !counts_.rates[request.service].has_some(weight, now)) {
+    decision = bar(request, weight, past_rate(request, weight));
   } else if (const auto refusal = reason_to_turn_away(request, weight, now)) {
     decision = turn_away(request, weight, *refusal);
   }
@@ -124,7 +156,7 @@ Decision Shard::screen(const Request& request, Duration lag, Instant now) {
 }
 
 void Shard::request(const Request& request, Decision screened, OnDecision on_decision, Instant now) {
-  pool_.advance(now);
+  counts_.pool.advance(now);
   if (screened.move_client) {
     on_decision = [on_decision = std::move(on_decision)](Decision decision) {
       decision.move_client = true;
@@ -132,49 +164,83 @@ void Shard::request(const Request& request, Decision screened, OnDecision on_dec
     };
   }
   const Weight weight = screened.weight;
-  if (overdue_.empty() && queue_.ahead_of(weight) == 0 && turn_of(weight, now) <= now)
-    return serve({request, weight, screened.deadline, now, std::move(on_decision)}, now);
+  if (counts_[Counts::waiting_with(weight)] == 0 && turn_of(weight, now) <= now) {
+    if (unread_.hold_back(request))
+      return hold_back({request, weight, screened.deadline, now, std::move(on_decision)}, now);
+    if (try_take_permit(request, weight, now)) return on_decision(grant(request, weight, now));
+  }
   ++counters_.waited;
   if (screened.deadline <= now && !is_excess(request, weight)) {
-    overdue_.push_back({request, weight, now + kLongWait, now, std::move(on_decision)});
+    overdue_.push({request, 0, now + kLongWait, now, std::move(on_decision)});
   } else {
     queue_.push({request, weight, screened.deadline, now, std::move(on_decision)});
   }
 }
 
-std::uint32_t Shard::permits(Instant now) const {
-  return now < allowance_.until ? allowance_.permits : allowance_.own;
+int Shard::spared_by(Weight weight) const {
+  return counts_.waiting_below(weight) + (weight >= allowance_.headroom_from ? allowance_.headroom : 0);
 }
 
-std::uint32_t Shard::permits_for(Weight weight, Instant now) const {
-  return permits(now) - (weight >= kChurner ? std::min(allowance_.headroom, permits(now)) : 0);
+Instant Shard::turn_of(Weight weight, Instant now) const {
+  if (counts_.pool.held() + spared_by(weight) >= counts_.permits(now) ||
+      counts_[Counts::kUnread] >= counts_.limit.own)
+    return Instant::max();
+  if (weight < paced_from_ && counts_[Counts::kWaiting] == 0) return now;
+  const int permits = counts_.permits(now);
+  const double reserves = counts_.waiting_below(weight + 1) / reserve_for(std::max(permits, 1));
+  if (weight < paced_from_ && reserves < kVeryLongQueue) return now;
+  // Light ones may run further ahead, or small caps would lose much after each stall.
+  constexpr double kLightLead = 8;  // permits
+  // A standing queue would take its whole lead at once after each gap, and so keep the gap open.
+  constexpr double kLeadOfAQueue = 12;
+  return counts_.paced_until.load() - bunch_for(permits, reserves > 1 ? kLeadOfAQueue : HUGE_VAL) -
+         from_seconds(weight < kHeavy ? kLightLead / std::max(permits, 1) : 0);
+}
+
+void Shard::take_permit(const Request& request) {
+  counts_.pool.take();
+  unread_.count(request, 1);
 }
 
 // Borrowed permits never raise the number unread, so a shard that freezes in mid-send, and wakes after the
-// loans have lapsed, still fits in its own part.
-Instant Shard::turn_of(Weight weight, Instant now) const {
-  if (pool_.held() >= permits_for(weight, now) || pool_.unread() >= allowance_.own) return Instant::max();
-  return weight < kHeavy ? now : paced_until_ - kBunch;
+// loans have lapsed, still fits in its gateway's own share.
+bool Shard::try_take_permit(const Request& request, Weight weight, Instant now) {
+  take_permit(request);
+  if (counts_.pool.held() + spared_by(weight) <= counts_.permits(now) &&
+      counts_[Counts::kUnread] <= counts_.limit.own)
+    return true;
+  return_unused(request);
+  return false;
 }
 
-// One service's frozen application must not come to hold the permits of all.
-double Shard::most_unread() const {
-  return allowance_.services.size() > 1 ? std::max(allowance_.own / 2.0, 8.0) : HUGE_VAL;
+void Shard::mark_read(const Request& request, Instant now) {
+  unread_.count(request, -1);
+  counts_.pool.cool(now);
 }
 
-std::optional<Kind> Shard::obstacle(const Request& request) {
-  const ServiceState& service = state(request.service);
-  if (service.unread > most_unread() || request.found_no_application ||
+void Shard::return_unused(const Request& request) {
+  unread_.count(request, -1);
+  counts_.pool.give_back();
+}
+
+std::optional<Kind> Shard::obstacle(const Request& request, bool has_permit) const {
+  if (unread_.of_service(request.service) - (has_permit ? 1 : 0) > unread_.most_for_a_service() ||
+      request.found_no_application ||
       (!terms(request.service).healthy && request.may_detour && !terms(request.service).detours.empty()))
     return Kind::no_application;
   const double places = terms(request.service).max_in_flight;
-  if (!service.in_flight.has_room(request.source,
-                                  request.kind == Request::Kind::brief ? places : kLastingShare * places))
+  if (!counts_.has_room(Counts::in_flight_for(request.service), request.source.value,
+                        request.kind == Request::Kind::brief ? places : kLastingShare * places))
     return Kind::busy;
   if (request.kind == Request::Kind::upload &&
-      !uploads_.has_room(request.source, std::max(kUploadShare * allowance_.own, 1.0)))
+      !counts_.has_room(Counts::kUploads, request.source.value,
+                        std::max(kUploadShare * counts_.limit.own, 1.0)))
     return Kind::busy;
   return std::nullopt;
+}
+
+Kind Shard::past_rate(const Request& request, Weight weight) const {
+  return find_detour(request, weight, 0) ? Kind::detour : Kind::over_cap;
 }
 
 bool Shard::is_excess(const Request& request, Weight weight) const {
@@ -182,23 +248,37 @@ bool Shard::is_excess(const Request& request, Weight weight) const {
   return weight != kNewcomer && weight >= terms(request.service).excess_from;
 }
 
-std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight weight, Instant now) {
+bool Shard::is_hopeless(const Request& request, Weight weight) const {
+  return weight > std::max(terms(request.service).excess_from, kHeavy) + 1;
+}
+
+std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight weight, Instant now) const {
   constexpr double kWhileStarting = 256;
-  if (const auto refusal = obstacle(request)) return refusal;
-  if (weight >= terms(request.service).hopeless_from && pool_.held() >= kLull * permits(now))
-    return Kind::over_cap;
-  const size_t ahead = overdue_.size() + queue_.ahead_of(weight);
-  const std::uint32_t usable = permits_for(weight, now);
-  if (ahead + pool_.held() < usable) return std::nullopt;
-  const bool is_slow = pool_.next_free(ahead + pool_.held() - usable) > now + kDetourWait;
-  const double longest = is_excess(request, weight) ? reserve_for(permits(now)) * (weight < kHeavy ? 1.5 : 1)
-                                                    : to_seconds(kLongWait) * permits(now) + kWhileStarting;
-  if (ahead >= longest || (is_slow && find_detour(request, weight, 0))) return Kind::over_cap;
+  const int permits = counts_.permits(now);
+  const int held = counts_.pool.held();
+  if (is_hopeless(request, weight) && held >= kLull * permits) return Kind::over_cap;
+  const int ahead = counts_.waiting_below(weight + 1);
+  const int missing = held + spared_by(weight) + counts_[Counts::waiting_with(weight)] + 1 - permits;
+  if (missing <= 0) return std::nullopt;
+  const bool is_slow =
+      counts_.pool.free_at(missing, now + (allowance_.overloaded ? 2 : 1) * kDetourWait) == Instant::max();
+  const double longest = is_excess(request, weight) ? 1.5 * reserve_for(permits)
+                                                    : to_seconds(kLongWait) * permits + kWhileStarting;
+  if (is_slow && may_leave(request, weight, now)) return Kind::detour;
+  if (ahead >= longest) return Kind::over_cap;
   return std::nullopt;
 }
 
+// Reports come too late to tell that a burst has taken the hosts' room. The rest of it is better off here.
+bool Shard::may_leave(const Request& request, Weight weight, Instant now) const {
+  return find_detour(request, weight, 0) &&
+         (counts_[Counts::kUnread] > counts_.limit.own / 2 ||
+          counts_.detours.take(1, 0, terms(request.service).most_detours_per_s, now));
+}
+
 Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
-  if (is_excess(waiter.request, waiter.weight)) return std::min(waiter.deadline, waiter.since + kShortWait);
+  if (is_excess(waiter.request, waiter.weight))
+    return std::min(waiter.deadline, waiter.since + (waiter.weight < kHeavy ? kLightWait : kShortWait));
   const Instant leaves = std::min(waiter.deadline - kDetourTime - kTickPeriod, waiter.since + kShortWait);
   const bool can_leave = now < waiter.deadline - kDetourTime && find_detour(waiter.request, waiter.weight, 0);
   return can_leave ? leaves : waiter.deadline;
@@ -206,17 +286,16 @@ Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
 
 // In proportion to their room, so that the shards of all gateways do not fall on one.
 std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, double draw) const {
-  // A source that keeps connecting is spread by the sites already, and need not be led to the last free
-  // permits.
+  // A source that keeps connecting is spread by the sites already, and need not be led to the last permits.
   const Allowance::Service& service = terms(request.service);
-  if (!request.may_detour || weight >= (weight >= kChurner ? service.excess_from : service.hopeless_from))
+  if (!request.may_detour || is_hopeless(request, weight) ||
+      weight >= std::max(kChurner, service.excess_from))
     return std::nullopt;
   if (request.spent > kLongWait - kDetourTime && service.healthy && !request.found_no_application)
     return std::nullopt;
   const auto room = [&](const Detour& detour) {
     if (detour.gateway == request.refused_by) return 0.0;
-    if (detour.is_draining && request.kind != Request::Kind::brief) return 0.0;
-    return std::max(0.0, detour.capacity - detour.demand.below(weight + 1));
+    return detour.is_draining && request.kind != Request::Kind::brief ? 0.0 : detour.room_for(weight);
   };
   const auto choose = [&](const std::vector<Detour>& hosts) -> std::optional<NodeId> {
     double all = 0;
@@ -230,65 +309,41 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   };
   if (const auto host = choose(service.detours)) return host;
   // Siblings lend their permits, but only they can have more unread.
-  const bool is_full_of_unread =
-      pool_.unread() >= allowance_.own || is_route_full(request) ||
-      (request.kind != Request::Kind::brief && unread_lasting_.count() >= kLastingShare * allowance_.own);
-  return is_full_of_unread && service.healthy && !request.found_no_application ? choose(service.siblings)
-                                                                               : std::nullopt;
+  const bool needs_sibling = unread_.are_reached(request) && service.healthy && !request.found_no_application;
+  return needs_sibling ? choose(service.siblings) : std::nullopt;
 }
 
-bool Shard::crowd_out(std::uint32_t unread, size_t service) const {
-  return unread >= kUnreadForEachLeftToItsService * (most_unread() - services_.at(service).unread);
-}
-
-bool Shard::is_route_full(const Request& request) const {
-  const auto found = unread_by_route_.find(Line(request.service, request.route));
-  if (found == unread_by_route_.end()) return false;
-  const std::uint32_t left = allowance_.own - std::min(allowance_.own, pool_.unread());
-  return found->second >= kUnreadForEachLeft * left || crowd_out(found->second, request.service);
-}
-
-bool Shard::is_one_upload_too_many(const Request& request) const {
-  return request.kind == Request::Kind::upload && !request.exempt &&
-         unfinished_uploads_.held_by(request.source) >=
-             std::max((1 - kBusyLoad) * allowance_.own, kFewUploads);
-}
-
-bool Shard::leaves_permits(const Request& request) const {
-  if (is_route_full(request) || is_one_upload_too_many(request)) return false;
-  return request.kind == Request::Kind::brief ||
-         (unread_lasting_.has_room(request.source, std::max(kLastingShare * allowance_.own, 1.0)) &&
-          !crowd_out(services_.at(request.service).unread_lasting, request.service));
-}
-
-void Shard::serve(Queue::Waiter waiter, Instant now) {
+void Shard::hold_back(Queue::Waiter waiter, Instant now) {
   const Request& request = waiter.request;
-  if (state(request.service).unread <= most_unread() && !leaves_permits(request)) {
-    if (waiter.deadline - now > kDetourTime && find_detour(request, waiter.weight, 0))
-      return waiter.on_decision(turn_away(request, waiter.weight, Kind::busy));
-    if (waiter.deadline <= now && !is_excess(request, waiter.weight)) waiter.deadline = now + kLongWait;
-    Line line(request.service, std::nullopt);
-    if (is_route_full(request)) line.second = request.route;
-    if (is_one_upload_too_many(request)) line.second = request.source.value;
-    return held_back_[line].push_back(std::move(waiter));
-  }
-  waiter.on_decision(grant(waiter.request, waiter.weight, now));
+  if (waiter.deadline - now > kDetourTime && find_detour(request, waiter.weight, 0))
+    return waiter.on_decision(turn_away(request, waiter.weight, Kind::busy));
+  if (waiter.deadline <= waiter.since && !is_excess(request, waiter.weight))
+    waiter.deadline = now + kLongWait;
+  Line line(request.service, std::nullopt);
+  if (unread_.is_route_full(request)) line.second = request.route;
+  if (unread_.is_one_upload_too_many(request)) line.second = request.source.value;
+  Queue::insert(held_back_[line], std::move(waiter));
+  count_held_back(1);
+}
+
+void Shard::count_held_back(int change) {
+  held_back_count_ += change;
+  counts_.add(index_, Counts::kWaiting, change);
 }
 
 Decision Shard::grant(const Request& request, Weight weight, Instant now) {
-  if (const auto refusal = obstacle(request)) return turn_away(request, weight, *refusal);
-  ServiceState& service = state(request.service);
+  std::optional<Kind> refusal = obstacle(request, true);
   const double max_rps = terms(request.service).max_rps;
-  if (max_rps > 0 && !service.rate.take(1, weight, max_rps, now))
-    return turn_away(request, weight, Kind::over_cap);
-  take_permit(request);
-  paced_until_ =
-      std::min(std::max(paced_until_, now) + from_seconds(1 / (kPace * permits(now))), now + 2 * kBunch);
-  service.in_flight.take(request.source);
-  if (request.kind == Request::Kind::upload) {
-    uploads_.take(request.source);
-    unfinished_uploads_.take(request.source);
+  if (!refusal && max_rps > 0 && !counts_.rates[request.service].take(1, weight, max_rps, now))
+    refusal = past_rate(request, weight);
+  if (refusal) {
+    return_unused(request);
+    return bar(request, weight, *refusal);
   }
+  const Duration pace = from_seconds(1 / (kPace * std::max(counts_.permits(now), 1)));
+  counts_.paced_until =
+      std::min(std::max(counts_.paced_until.load(), now) + pace, now + 3 * bunch_for(counts_.permits(now)));
+  count_in_flight(request, 1);
   ++counters_.granted;
   return {.weight = weight, .move_client = !request.guest && count_served(request)};
 }
@@ -302,17 +357,29 @@ bool Shard::count_served(const Request& request) {
 }
 
 Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
-  const auto gateway = find_detour(request, weight, random_.uniform());
+  const auto gateway =
+      refusal == Kind::over_cap ? std::nullopt : find_detour(request, weight, random_.uniform());
   if (!gateway) {
     ++counters_.refused;
     Decision decision = refuse(request, weight, refusal);
-    decision.move_client = !is_excess(request, weight);
+    decision.move_client = refusal != Kind::over_cap;  // it may fare better at another gateway
     return decision;
   }
-  --summary_.asked.by_weight[weight];
+  --summary_.asked.by_weight[demand_weight(request, weight)];
   ++summary_.detours;
   ++counters_.detoured;
   return {Kind::detour, weight, *gateway, count_served(request)};
+}
+
+// It competes with no other service for permits, so it must not shut the door on their clients. Flooders stay
+// in the demand, where they shut nothing, so that they are still refused as such.
+Decision Shard::bar(const Request& request, Weight weight, Kind refusal) {
+  const Decision decision = turn_away(request, weight, refusal);
+  if (decision.is_refusal() && allowance_.services.size() > 1 && weight < kFlooder) {
+    --summary_.asked.by_weight[demand_weight(request, weight)];
+    summary_.first_requests -= request.first && !request.guest && !request.exempt && weight < kHeavy ? 1 : 0;
+  }
+  return decision;
 }
 
 Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
@@ -320,103 +387,115 @@ Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
   return {refusal, weight};
 }
 
-void Shard::take_permit(const Request& request) {
-  pool_.take();
-  ++state(request.service).unread;
-  ++unread_by_route_[Line(request.service, request.route)];
-  if (request.kind == Request::Kind::brief) return;
-  unread_lasting_.take(request.source);
-  ++state(request.service).unread_lasting;
-}
-
-void Shard::count_as_read(const Request& request) {
-  --state(request.service).unread;
-  if (const Line route(request.service, request.route); --unread_by_route_[route] == 0)
-    unread_by_route_.erase(route);
-  if (request.kind == Request::Kind::brief) return;
-  unread_lasting_.give_back(request.source);
-  --state(request.service).unread_lasting;
-}
-
-void Shard::mark_read(const Request& request, Instant now) {
-  pool_.mark_read(now);
-  count_as_read(request);
-}
-
-void Shard::return_unused(const Request& request) {
-  pool_.return_unused();
-  count_as_read(request);
+void Shard::count_in_flight(const Request& request, int change) {
+  counts_.add(index_, Counts::in_flight_for(request.service), request.source.value, change);
+  if (request.kind != Request::Kind::upload) return;
+  counts_.add(index_, Counts::kUploads, request.source.value, change);
+  if (!request.is_uploaded) counts_.add(index_, Counts::kUnfinishedUploads, request.source.value, change);
 }
 
 void Shard::mark_uploaded(Request& request) {
   if (request.kind == Request::Kind::upload && !std::exchange(request.is_uploaded, true))
-    unfinished_uploads_.give_back(request.source);
+    counts_.add(index_, Counts::kUnfinishedUploads, request.source.value, -1);
 }
 
 void Shard::finish(const Request& request) {
-  state(request.service).in_flight.give_back(request.source);
-  if (request.kind != Request::Kind::upload) return;
-  uploads_.give_back(request.source);
-  if (!request.is_uploaded) unfinished_uploads_.give_back(request.source);
+  count_in_flight(request, -1);
 }
 
 bool Shard::may_store(SourceId source, size_t bytes, Instant now) {
   const double cost = bytes / kUsualAnswerBytes;
   if (cost <= 1) return true;
-  if (!ledger_.take(cost, charge(source, Resource::ledger, cost, now), allowance_.own, now)) return false;
+  if (!counts_.ledger.take(cost, charge(source, Resource::ledger, cost, now), counts_.limit.own, now))
+    return false;
   usage_of(source).add(Resource::ledger, 0, cost);
   return true;
 }
 
 // The lightest go first. But a request that fits the mesh must not be refused for standing in the wrong
 // queue.
-std::pair<Weight, Instant> Shard::next_turn(Instant now) const {
+Shard::Turn Shard::next_turn(Instant now) const {
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
     const Queue::Waiter& waiter = queue_.front(weight);
     if (weight < terms(waiter.request.service).excess_from && waiter.deadline - now < kDetourTime)
-      return {weight, turn_of(0, now)};
+      return {weight, 0, false};
   }
-  return {queue_.lightest(), turn_of(queue_.lightest(), now)};
+  // When some must be refused in any case, the newest go first, and are on time. The others fill the lulls.
+  const Weight weight = queue_.lightest();
+  return {weight, weight, weight >= terms(queue_.front(weight).request.service).excess_from};
 }
 
 Instant Shard::turn_of_held_back(const Queue::Waiter& waiter, Instant now) const {
-  const Instant turn = leaves_permits(waiter.request) ? turn_of(waiter.weight, now) : Instant::max();
+  const Instant turn = unread_.leave_enough(waiter.request) ? turn_of(waiter.weight, now) : Instant::max();
   return std::min({turn, deadline(waiter, now), waiter.since + kLongWait});
 }
 
 bool Shard::serve_one(Instant now) {
-  pool_.advance(now);
-  if (const bool has_turn = turn_of(0, now) <= now;
-      !overdue_.empty() && (has_turn || overdue_.front().deadline <= now)) {
-    Queue::Waiter waiter = std::move(overdue_.front());
-    overdue_.pop_front();
-    waiter.request.spent = kLongWait;
-    has_turn ? serve(std::move(waiter), now)
-             : waiter.on_decision(turn_away(waiter.request, waiter.weight, Kind::over_cap));
-    return true;
+  counts_.pool.advance(now);
+  return serve_overdue(now) || serve_held_back(now) || serve_queue(now);
+}
+
+bool Shard::serve_overdue(Instant now) {
+  if (overdue_.size() == 0) return false;
+  const bool is_held_back = turn_of(0, now) != Instant::max() && unread_.hold_back(overdue_.front(0).request);
+  const bool has_permit = !is_held_back && try_take_permit(overdue_.front(0).request, 0, now);
+  if (!is_held_back && !has_permit && now < overdue_.front(0).deadline) return false;
+  Queue::Waiter waiter = overdue_.pop(0);
+  waiter.request.spent = kLongWait;
+  if (is_held_back) {
+    hold_back(std::move(waiter), now);
+  } else {
+    waiter.on_decision(has_permit ? grant(waiter.request, 0, now)
+                                  : turn_away(waiter.request, 0, Kind::over_cap));
   }
+  return true;
+}
+
+bool Shard::serve_held_back(Instant now) {
   for (auto line = held_back_.begin(); line != held_back_.end(); ++line) {
-    if (turn_of_held_back(line->second.front(), now) > now) continue;
+    const Queue::Waiter& first = line->second.front();
+    if (turn_of_held_back(first, now) > now) continue;
+    const bool may_go = unread_.leave_enough(first.request) && turn_of(first.weight, now) <= now &&
+                        try_take_permit(first.request, first.weight, now);
+    // Another shard may have been quicker.
+    if (!may_go && now < std::min(deadline(first, now), first.since + kLongWait)) continue;
     Queue::Waiter waiter = std::move(line->second.front());
     line->second.pop_front();
     if (line->second.empty()) held_back_.erase(line);
+    count_held_back(-1);
     waiter.request.spent = kLongWait - (waiter.deadline - now);
-    const bool may_go = leaves_permits(waiter.request) && turn_of(waiter.weight, now) <= now;
     waiter.on_decision(may_go ? grant(waiter.request, waiter.weight, now)
-                              : turn_away(waiter.request, waiter.weight, Kind::busy));
+                              : bar(waiter.request, waiter.weight, Kind::busy));
     return true;
   }
+  return false;
+}
+
+bool Shard::serve_queue(Instant now) {
   if (queue_.size() == 0) return false;
-  if (const auto [weight, turn] = next_turn(now); turn <= now) {
-    // When some must be refused in any case, the newest go first, and are on time. The others fill the lulls.
-    serve(queue_.pop(weight, weight >= terms(queue_.front(weight).request.service).excess_from), now);
-    return true;
+  if (const auto [weight, rank, newest] = next_turn(now); turn_of(rank, now) <= now) {
+    const Request& request = (newest ? queue_.back(weight) : queue_.front(weight)).request;
+    if (unread_.hold_back(request)) {
+      hold_back(queue_.pop(weight, newest), now);
+      return true;
+    }
+    if (try_take_permit(request, rank, now)) {
+      const Queue::Waiter waiter = queue_.pop(weight, newest);
+      waiter.on_decision(grant(waiter.request, weight, now));
+      return true;
+    }
   }
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
     if (deadline(queue_.front(weight), now) > now) continue;
     Queue::Waiter waiter = queue_.pop(weight);
     waiter.request.spent = kLongWait - (waiter.deadline - now);
-    waiter.on_decision(turn_away(waiter.request, weight, Kind::over_cap));
+    const bool leaves = may_leave(waiter.request, weight, now);
+    if (!leaves && now < waiter.deadline && !is_excess(waiter.request, weight)) {
+      waiter.request.may_detour = false;
+      queue_.push(std::move(waiter));
+    } else {
+      waiter.on_decision(turn_away(waiter.request, weight, leaves ? Kind::detour : Kind::over_cap));
+    }
     return true;
   }
   return false;
@@ -424,35 +503,41 @@ bool Shard::serve_one(Instant now) {
 
 std::optional<Instant> Shard::next_wake(Instant now) const {
   if (waiting() == 0) return std::nullopt;
-  Instant turn = overdue_.empty() ? Instant::max() : turn_of(0, now);
-  if (overdue_.empty() && queue_.size() > 0) turn = next_turn(now).second;
-  Instant wake = turn == Instant::max() ? pool_.next_free() : turn;
+  Instant wake = held_back_.empty() ? Instant::max() : now + kLookAgain;
   for (const auto& [route, line] : held_back_) wake = std::min(wake, turn_of_held_back(line.front(), now));
-  if (!overdue_.empty()) wake = std::min(wake, overdue_.front().deadline);
+  if (waiting() == held_back_count_) return wake;
+  Instant earliest = overdue_.size() > 0 ? overdue_.front(0).deadline : Instant::max();
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
-    wake = std::min(wake, deadline(queue_.front(weight), now));
-  return wake;
+    earliest = std::min(earliest, deadline(queue_.front(weight), now));
+  Instant turn = turn_of(overdue_.size() > 0 ? 0 : next_turn(now).rank, now);
+  if (turn == Instant::max()) {
+    // Other shards free permits without telling. Of those that wait for one, the one whose turn it is wakes
+    // first.
+    turn = std::min(counts_.pool.free_at(1, now + kLookAgain), now + kLookAgain);
+    if (allowance_.shards > 1 && overdue_.size() == 0) {
+      const Turn next = next_turn(now);
+      turn += (next.newest ? now - queue_.back(next.weight).since : earliest - now) / 1000;
+    }
+  }
+  return std::min({wake, earliest, turn});
 }
 
-Summary Shard::summarize(Instant now) {
-  pool_.advance(now);
+std::optional<Summary> Shard::allow(Allowance allowance, Instant now) {
+  counts_.pool.advance(now);
+  allowance_ = std::move(allowance);
+  paced_from_ = std::min(kHeavy, allowance_.excess_from());
+  unread_.set_services(allowance_.services.size());
   strain_.tick(kTickPeriod);
   Summary summary = std::exchange(summary_, {});
-  summary.allowance = allowance_.number;
-  summary.held = pool_.held();
-  summary.unread = pool_.unread();
-  summary.waiting = waiting();
-  summary.waiting_light = overdue_.size() + queue_.ahead_of(kNewcomer);
-  for (const ServiceState& service : services_) summary.in_flight.push_back(service.in_flight.count());
   summary.opening = strain_.opening();
   summary.sheds = strain_.sheds();
-  summary.usage.assign(usage_.begin(), usage_.end());
+  for (const auto& [source, usage] : usage_) summary.usage.push_back({source, usage});
   usage_.clear();
+  const bool is_idle = summary.asked.below(kWeights) == 0 && summary.detours == 0 && summary.usage.empty() &&
+                       summary.opened.empty() && summary.closed.empty() && summary.opening == 1;
+  // The first idle one is sent, to replace the opening that the supervisor has.
+  if (std::exchange(was_idle_, is_idle) && is_idle) return std::nullopt;
   return summary;
-}
-
-void Shard::allow(Allowance allowance) {
-  allowance_ = std::move(allowance);
 }
 
 }  // namespace seawall::admission

@@ -1,12 +1,13 @@
-// Admission on the requests' path. A shard decides alone, within the allowance that its supervisor last gave
-// it. It has no socket or clock: call serve_one() from next_wake(), and summarize() each tick.
+// Admission on the requests' path. A shard decides alone, by the gateway's shared counts and the allowance
+// that its supervisor last sent. It has no socket or clock: call serve_one() from next_wake().
 #pragma once
 
-#include "admission/limits.hpp"
-#include "admission/permit_pool.hpp"
+#include <absl/container/flat_hash_map.h>
+
 #include "admission/queue.hpp"
 #include "admission/strain.hpp"
 #include "admission/summary.hpp"
+#include "admission/unread_limits.hpp"
 
 namespace seawall::admission {
 
@@ -25,20 +26,26 @@ class Shard {
     std::uint64_t shed = 0;
   };
 
-  Shard(const Sources& sources, std::uint64_t seed) : sources_(sources), random_(seed) {}
+  Shard(ShardIndex index, Counts& counts, const Sources& sources, std::uint64_t seed);
 
   /// Whether a client that has finished TCP's handshake is worth one of TLS.
   bool admit_connection(SourceId source, bool exempt, Instant now);
   void note_handshake_lag(Duration lag) { strain_.note_handshake_lag(lag); }
   void note_input_lag(Duration lag) { strain_.note_input_lag(lag); }
+  /// Whether sockets or flow entries are so short that this source, which holds many, gets no more.
+  [[nodiscard]] bool must_leave_room(SourceId source, double max_connections) const;
+  /// A shard numbers its connections upward.
+  void open(std::uint64_t connection, const IpAddress& client, bool can_evict = true);
+  void close(std::uint64_t connection);
 
   /// Call it once for each request, before any work is spent on it. `lag` is how long work is waiting at
   /// present. If it says `go`, pass its result to request() once the request is ready to be sent.
   Decision screen(const Request& request, Duration lag, Instant now);
-  /// Calls back once, now or from serve_one(). After `go`, call mark_read() or return_unused(), and finish().
+  /// Calls back once, now or from serve_one(). After `go`, settle the permit, and call finish().
   void request(const Request& request, Decision screened, OnDecision on_decision, Instant now);
   /// Takes one whether or not it is free. Follow it with mark_read().
   void take_permit(const Request& request);
+  /// One of these two settles a permit.
   void mark_read(const Request& request, Instant now);
   void return_unused(const Request& request);
   /// An upload's body has been passed on whole.
@@ -63,88 +70,89 @@ class Shard {
   bool serve_one(Instant now);
   [[nodiscard]] std::optional<Instant> next_wake(Instant now) const;
 
-  Summary summarize(Instant now);
-  void allow(Allowance allowance);
+  /// Call it for each allowance, and send back what it returns.
+  std::optional<Summary> allow(Allowance allowance, Instant now);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
-  [[nodiscard]] size_t waiting() const;
-  [[nodiscard]] std::uint32_t unread() const { return pool_.unread(); }
+  [[nodiscard]] size_t waiting() const { return queue_.size() + overdue_.size() + held_back_count_; }
 
  private:
   /// A service, and one of its routes or sources or none.
   using Line = std::pair<size_t, std::optional<std::uint64_t>>;
 
-  struct ServiceState {
-    Slots in_flight;
-    Bucket rate;
-    std::uint32_t unread = 0;
-    std::uint32_t unread_lasting = 0;
-  };
-
   Usage& usage_of(SourceId source);
   Weight charge(SourceId source, Resource resource, float cost, Instant now);
   [[nodiscard]] const Allowance::Service& terms(size_t service) const;
-  ServiceState& state(size_t service);
 
-  [[nodiscard]] std::uint32_t permits(Instant now) const;
-  [[nodiscard]] std::uint32_t permits_for(Weight weight, Instant now) const;
+  /// The free permits that a request of this weight must leave to others.
+  [[nodiscard]] int spared_by(Weight weight) const;
   /// When a request of this weight may have a permit that is free, or Instant::max() if none is.
   [[nodiscard]] Instant turn_of(Weight weight, Instant now) const;
-  /// The weight whose turn is next, and when. Needs a waiter.
-  [[nodiscard]] std::pair<Weight, Instant> next_turn(Instant now) const;
+  struct Turn {
+    Weight weight;  ///< Of the waiter that is next.
+    Weight rank;    ///< The weight with which it competes.
+    bool newest;    ///< Of that weight.
+  };
+  /// Needs a waiter.
+  [[nodiscard]] Turn next_turn(Instant now) const;
   /// What keeps a request from running here, even with a permit.
-  std::optional<Decision::Kind> obstacle(const Request& request);
+  [[nodiscard]] std::optional<Decision::Kind> obstacle(const Request& request, bool has_permit) const;
+  /// The reason for turning one away that is past its service's `max_rps`.
+  [[nodiscard]] Decision::Kind past_rate(const Request& request, Weight weight) const;
+  void count_in_flight(const Request& request, int change);
   [[nodiscard]] bool is_excess(const Request& request, Weight weight) const;
-  /// An obstacle, or a queue that is not worth joining.
-  std::optional<Decision::Kind> reason_to_turn_away(const Request& request, Weight weight, Instant now);
+  /// Whether lighter requests alone would fill the mesh.
+  [[nodiscard]] bool is_hopeless(const Request& request, Weight weight) const;
+  /// A detour that is better than the queue, or a queue that is not worth joining.
+  [[nodiscard]] std::optional<Decision::Kind> reason_to_turn_away(const Request& request, Weight weight,
+                                                                  Instant now) const;
+  [[nodiscard]] bool may_leave(const Request& request, Weight weight, Instant now) const;
   /// When a waiting request is sent elsewhere, or refused.
   [[nodiscard]] Instant deadline(const Queue::Waiter& waiter, Instant now) const;
   [[nodiscard]] std::optional<NodeId> find_detour(const Request& request, Weight weight, double draw) const;
 
-  /// Whether a request that may stay unread for long leaves enough permits to those that will not.
-  [[nodiscard]] bool leaves_permits(const Request& request) const;
-  [[nodiscard]] bool is_route_full(const Request& request) const;
-  /// Whether its source's unfinished uploads hold all the permits that others can do without.
-  [[nodiscard]] bool is_one_upload_too_many(const Request& request) const;
-  /// The most that one service may have unread.
-  [[nodiscard]] double most_unread() const;
-  /// Whether so many of a service's unread requests leave too little of that to its others.
-  [[nodiscard]] bool crowd_out(std::uint32_t unread, size_t service) const;
-  /// For a waiter whose turn it is.
-  void serve(Queue::Waiter waiter, Instant now);
+  /// For a waiter whose turn it is, and that the UnreadLimits hold back.
+  void hold_back(Queue::Waiter waiter, Instant now);
+  void count_held_back(int change);
   /// When it is served or turned away.
   [[nodiscard]] Instant turn_of_held_back(const Queue::Waiter& waiter, Instant now) const;
-  void count_as_read(const Request& request);
+  bool serve_overdue(Instant now);
+  bool serve_held_back(Instant now);
+  bool serve_queue(Instant now);
 
+  /// False if none is free for that weight.
+  bool try_take_permit(const Request& request, Weight weight, Instant now);
+  /// For one that has just taken its permit.
   Decision grant(const Request& request, Weight weight, Instant now);
   /// Adds to its source's history. True if its client should move.
   bool count_served(const Request& request);
-  /// A detour if there is one, and otherwise that refusal.
+  /// A detour if there is one, unless the reason is `over_cap`. Otherwise that refusal.
   Decision turn_away(const Request& request, Weight weight, Decision::Kind refusal);
+  /// The same, for one that a limit of its own service, route or source keeps from having a permit.
+  Decision bar(const Request& request, Weight weight, Decision::Kind refusal);
   Decision refuse(const Request& request, Weight weight, Decision::Kind refusal);
 
-  const Sources& sources_;
+  ShardIndex index_;
+  Counts& counts_;
+  Sources sources_;
   Random random_;
   Allowance allowance_;
-  PermitPool pool_;
-  Instant paced_until_;
+  Weight paced_from_ = kHeavy;
+  UnreadLimits unread_;
   Queue queue_;
   /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first.
-  std::deque<Queue::Waiter> overdue_;
+  Queue overdue_;
   /// Those that had their turn, and would not leave enough permits. A route that is full has a line of its
   /// own, and so has a source with too many uploads.
   std::map<Line, std::deque<Queue::Waiter>> held_back_;
-  absl::flat_hash_map<Line, std::uint32_t> unread_by_route_;
-  Slots unread_lasting_;
-  std::vector<ServiceState> services_;
-  Slots uploads_;
-  Slots unfinished_uploads_;
-  Bucket ledger_;
+  size_t held_back_count_ = 0;
+  absl::flat_hash_map<std::uint64_t, SourceId> connections_;
   Strain strain_;
 
   Summary summary_;
   absl::flat_hash_map<SourceId, Usage> usage_;
   Usage unlisted_;
+  bool was_idle_ = true;
   Counters counters_;
 };
 

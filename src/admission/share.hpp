@@ -20,8 +20,6 @@ namespace seawall::admission {
 
 using config::NodeId;
 
-/// Of the messages in cap.proto.
-constexpr std::uint32_t kFormat = 2;
 constexpr Duration kLoanTerm = 500ms;
 /// The margin lets a killed gateway's last requests leave the kernel's buffers.
 constexpr Duration kStartDelay = kLoanTerm + kCoolingTime + 250ms;
@@ -43,6 +41,7 @@ class Share {
   std::uint32_t lend(NodeId borrower, std::uint32_t wanted, std::uint32_t held, Instant now);
   void borrow(NodeId lender, std::uint32_t permits, Instant since);
 
+  [[nodiscard]] std::uint32_t lent_to(NodeId borrower) const { return lent_.with(borrower); }
   [[nodiscard]] std::uint32_t home() const { return home_; }
   [[nodiscard]] std::uint32_t own() const { return home_ - std::min(home_, lent_.sum()); }
   [[nodiscard]] std::uint32_t total() const { return own() + (home_ > 0 ? borrowed_.sum() : 0); }

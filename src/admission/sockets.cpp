@@ -4,20 +4,20 @@
 
 namespace seawall::admission {
 
-void Sockets::open(ConnectionId connection, SourceId source) {
-  places_[connection] = open_.size();
-  open_.emplace_back(connection, source);
-  Holding& holding = holdings_[source];
+void Sockets::open(ConnectionId connection, const IpAddress& client, bool can_evict) {
+  if (!places_.emplace(connection, open_.size()).second) return;
+  open_.emplace_back(connection, client, can_evict);
+  Holding& holding = holdings_[source_of(client)];
   holding.peak = std::max(holding.peak, ++holding.count);
 }
 
 std::optional<SourceId> Sockets::unlist(ConnectionId connection) {
   const auto place = places_.extract(connection);
   if (!place) return std::nullopt;
-  const SourceId source = open_[place.mapped()].second;
+  const SourceId source = source_of(open_[place.mapped()].client);
   open_[place.mapped()] = open_.back();
   open_.pop_back();
-  if (place.mapped() < open_.size()) places_[open_[place.mapped()].first] = place.mapped();
+  if (place.mapped() < open_.size()) places_[open_[place.mapped()].id] = place.mapped();
   return source;
 }
 
@@ -31,12 +31,13 @@ void Sockets::close(ConnectionId connection) {
   if (--holding->second.count == 0) holdings_.erase(holding);
 }
 
-bool Sockets::has_enough(SourceId source, double free) const {
-  const auto found = holdings_.find(source);
+std::vector<SourceId> Sockets::losing_many() const {
   constexpr std::uint32_t kMany = 8;  // any newcomer may lose one or two
-  constexpr double kHeldForEachFree = 3;
-  return found != holdings_.end() &&
-         (found->second.leaving >= kMany || found->second.count > kHeldForEachFree * free);
+  absl::flat_hash_set<SourceId> sources;
+  for (const auto& [connection, source] : leaving_) {
+    if (holdings_.at(source).leaving >= kMany) sources.insert(source);
+  }
+  return {sources.begin(), sources.end()};
 }
 
 bool Sockets::must_hurry() const {
@@ -44,22 +45,39 @@ bool Sockets::must_hurry() const {
   return leaving() > kMostLeaving * count();
 }
 
+void Sockets::close_if(const std::function<bool(ConnectionId)>& condition) {
+  for (size_t place = open_.size(); place-- > 0;) {
+    if (condition(open_[place].id)) close(open_[place].id);
+  }
+  for (auto each = leaving_.begin(); each != leaving_.end();) {
+    if (const ConnectionId connection = (each++)->first; condition(connection)) close(connection);
+  }
+}
+
 std::uint32_t Sockets::pool_of(SourceId source) const {
   const auto found = holdings_.find(source);
   return found == holdings_.end() ? 0 : found->second.peak;
 }
 
+std::vector<IpAddress> Sockets::sample(size_t most) const {
+  std::vector<IpAddress> sources(std::min(most, open_.size()));
+  for (size_t i = 0; i < sources.size(); ++i) sources[i] = open_[i * open_.size() / sources.size()].client;
+  return sources;
+}
+
 // A sample is enough, since a source that holds many connections has many in it.
 std::vector<Sockets::ConnectionId> Sockets::evict(size_t most, bool very_short, const Sources& sources,
                                                   Instant now,
-                                                  const std::function<bool(ConnectionId)>& is_exempt) {
+                                                  const std::function<bool(const IpAddress&)>& is_exempt) {
   if (open_.empty()) return {};
   constexpr size_t kSampleForEach = 64;
   std::vector<std::tuple<float, ConnectionId, SourceId, float>> sample;
   const size_t start = random_.below(open_.size());
   const size_t stride = std::max<size_t>(1, open_.size() / (kSampleForEach * most + 1));
   for (size_t step = 0; step < open_.size(); step += stride) {
-    const auto [connection, source] = open_[(start + step) % open_.size()];
+    const auto& [connection, client, can_evict] = open_[(start + step) % open_.size()];
+    if (!can_evict) continue;
+    const SourceId source = source_of(client);
     const float repeats = sources.repeats(source, now);
     sample.emplace_back(holdings_.at(source).staying() / (1 + repeats), connection, source, repeats);
   }
@@ -70,7 +88,7 @@ std::vector<Sockets::ConnectionId> Sockets::evict(size_t most, bool very_short, 
     if (evicted.size() == most) break;
     Holding& holding = holdings_.at(source);
     if (holding.staying() <= std::ceil(repeats) + (very_short ? 0 : 1) || exempt.contains(source)) continue;
-    if (is_exempt && is_exempt(connection)) {
+    if (is_exempt && is_exempt(open_[places_.at(connection)].client)) {
       exempt.insert(source);
       continue;
     }

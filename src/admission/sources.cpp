@@ -43,21 +43,26 @@ IpAddress address_of(SourceId source) {
   return IpAddress::from_bytes(bytes);
 }
 
-Sources::Sources(size_t capacity, std::uint64_t seed)
-    : entries_(std::bit_ceil(std::max(capacity, kWays))), seed_(seed) {}
+size_t Sources::bytes_for(size_t capacity) {
+  return sizeof(Header) + std::bit_ceil(std::max(capacity, kWays)) * sizeof(Entry);
+}
+
+Sources::Sources(std::span<std::uint8_t> memory)
+    : header_(reinterpret_cast<Header*>(memory.data())),
+      entries_(reinterpret_cast<Entry*>(header_ + 1), (memory.size() - sizeof(Header)) / sizeof(Entry)) {}
 
 size_t Sources::set_of(SourceId id) const {
-  return Random(id.value ^ seed_).below(entries_.size() / kWays) * kWays;
+  return Random(id.value ^ header_->seed).below(entries_.size() / kWays) * kWays;
 }
 
 const Sources::Entry* Sources::find(SourceId id) const {
-  const auto set = std::span(entries_).subspan(set_of(id), kWays);
+  const auto set = entries_.subspan(set_of(id), kWays);
   const auto found = std::ranges::find(set, id, &Entry::id);
   return found == set.end() ? nullptr : &*found;
 }
 
 Sources::Entry& Sources::place(SourceId id, Instant now) {
-  const auto set = std::span(entries_).subspan(set_of(id), kWays);
+  const auto set = entries_.subspan(set_of(id), kWays);
   if (const auto found = std::ranges::find(set, id, &Entry::id); found != set.end()) return *found;
   const auto notability = [this, now](Entry entry) {
     fade(entry, now);
@@ -68,12 +73,13 @@ Sources::Entry& Sources::place(SourceId id, Instant now) {
 }
 
 void Sources::fade(Entry& entry, Instant now) const {
+  now = std::max(now, entry.updated);  // a shard may have read its clock first
   const auto age_s = static_cast<float>(to_seconds(now - std::exchange(entry.updated, now)));
   const float fast = std::exp(-age_s / static_cast<float>(kRecentS));
   const float slow = std::exp(-age_s / static_cast<float>(kHistoryS));
   for (float& count : entry.recent) count *= fast;
-  const auto past =
-      static_cast<float>(std::exp((std::exchange(entry.history_at_s, roomy_s_) - roomy_s_) / kHistoryS));
+  const auto past = static_cast<float>(
+      std::exp((std::exchange(entry.history_at_s, header_->roomy_s) - header_->roomy_s) / kHistoryS));
   for (float& count : entry.history) count *= past;
   for (float* count : {&entry.opened, &entry.repeats, &entry.refused, &entry.ignored}) *count *= slow;
   entry.ignored_recently *= fast;
@@ -90,7 +96,7 @@ Sources::Entry Sources::read(SourceId id, Instant now) const {
 
 // A young gateway takes its whole life for the history, so that its first clients are no newcomers for long.
 double Sources::history_s() const {
-  return std::max(2 * kRecentS, -kHistoryS * std::expm1(-roomy_s_ / kHistoryS));
+  return std::max(2 * kRecentS, -kHistoryS * std::expm1(-header_->roomy_s / kHistoryS));
 }
 
 Weight Sources::weight_of(const Entry& entry, Resource resource, float unreported) const {
@@ -104,7 +110,7 @@ Weight Sources::weight_of(const Entry& entry, Resource resource, float unreporte
   const double over = beyond(resource) + unreported;
   const double excess = (over - 2 * std::sqrt(usual(resource))) / kFree;
   if (resource == Resource::requests) {
-    if (entry.floods ? over > 0 : under_attack_ && entry.eagerness > 2 * kManyIgnored && excess > 1)
+    if (entry.floods ? over > 0 : header_->under_attack && entry.eagerness > 2 * kManyIgnored && excess > 1)
       return kFlooder;
     const double handshakes = beyond(Resource::handshakes) - 2 * std::sqrt(1 + usual(Resource::handshakes));
     if (handshakes > 1 && entry.opened > kOpenedForEachRepeat * entry.repeats)
@@ -127,15 +133,15 @@ float Sources::repeats(SourceId id, Instant now) const {
 }
 
 void Sources::count_time(Duration elapsed, bool had_room) {
-  has_room_ = had_room;
-  roomy_s_ += had_room ? to_seconds(elapsed) : 0;
+  header_->is_full = !had_room;
+  header_->roomy_s += had_room ? to_seconds(elapsed) : 0;
 }
 
 Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now) {
   Entry& entry = place(id, now);
   fade(entry, now);
   std::ranges::transform(entry.recent, usage.asked, entry.recent.begin(), std::plus());
-  if (has_room_ && !entry.floods)
+  if (!header_->is_full && !entry.floods)
     std::ranges::transform(entry.history, usage.served, entry.history.begin(), std::plus());
   entry.opened += usage.asked[index_of(Resource::handshakes)];
   entry.repeats += usage.repeats;

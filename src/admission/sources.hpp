@@ -5,6 +5,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "admission/weight.hpp"
@@ -52,8 +53,11 @@ class Sources {
 
   enum class Finding : std::uint8_t { none, flooder, ban };
 
-  /// `seed` keeps outsiders from choosing whose entries they push out.
-  Sources(size_t capacity, std::uint64_t seed);
+  static size_t bytes_for(size_t capacity);
+  /// A view of a table that may be in shared memory. Zeroed memory is an empty table.
+  explicit Sources(std::span<std::uint8_t> memory);
+  /// Call it before any other use. It keeps outsiders from choosing whose entries they push out.
+  void set_seed(std::uint64_t seed) { header_->seed = seed; }
 
   /// `unreported` is what the asking shard has seen since its last summary.
   [[nodiscard]] Weight weigh(SourceId id, Resource resource, float unreported, Instant now) const;
@@ -69,7 +73,7 @@ class Sources {
   /// Another gateway has found that it ignores refusals.
   void record_flooder(SourceId id, Instant now);
   /// While flooders are attacking, a source that never pauses is taken for one without being refused first.
-  void set_under_attack(bool under_attack) { under_attack_ = under_attack; }
+  void set_under_attack(bool under_attack) { header_->under_attack = under_attack; }
   /// For this long, after Finding::ban.
   static constexpr Duration kBan = 5min;
 
@@ -78,6 +82,13 @@ class Sources {
   void restore(SourceId id, float rate, Instant now);
 
  private:
+  struct Header {
+    std::uint64_t seed;
+    double roomy_s;
+    bool is_full;
+    bool under_attack;
+  };
+
   /// Counts that fade: `recent` and `ignored_recently` over kRecentS, and the rest over kHistoryS.
   struct Entry {
     SourceId id;
@@ -107,11 +118,8 @@ class Sources {
   [[nodiscard]] double history_s() const;
   [[nodiscard]] Weight weight_of(const Entry& entry, Resource resource, float unreported) const;
 
-  std::vector<Entry> entries_;
-  std::uint64_t seed_;
-  double roomy_s_ = 0;
-  bool has_room_ = true;
-  bool under_attack_ = false;
+  Header* header_;
+  std::span<Entry> entries_;
 };
 
 }  // namespace seawall::admission

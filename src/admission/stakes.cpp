@@ -7,7 +7,7 @@
 namespace seawall::admission {
 
 bool is_sane(const Stake& stake) {
-  return stake.format() == kFormat && stake.part() >= 0 && stake.part() <= 1;
+  return stake.part() >= 0 && stake.part() <= 1;
 }
 
 Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::MeshConfig& config,
@@ -35,7 +35,6 @@ Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::Mes
   entries_.emplace(from, Entry{stake, now});
 
   Attestation attestation;
-  attestation.set_format(kFormat);
   attestation.set_part(stake.part());
   for (const auto& [id, part] : parts) attestation.set_others_part(attestation.others_part() + part);
   return attestation;
@@ -44,7 +43,6 @@ Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::Mes
 Hearsay StakeBook::hearsay(const config::MeshConfig& config, Instant now) const {
   constexpr Duration kLately = 3s;
   Hearsay hearsay;
-  hearsay.set_format(kHearsayFormat);
   for (const auto& [id, entry] : entries_) {
     if (!entry.replaced && now - entry.heard < kLately && config.find_gateway(id) != nullptr)
       (*hearsay.mutable_stakes())[id.value] = entry.stake;
@@ -67,7 +65,6 @@ void Allotment::reconfigure(const config::MeshConfig& config) {
   if (origin.name != stake_.origin()) kept_ = permits_ = 0;
   // A larger stake counts only where it has been recorded.
   if (origin.name != stake_.origin() || part > stake_.part()) heard_.clear();
-  stake_.set_format(kFormat);
   stake_.set_origin(origin.name);
   stake_.set_part(part);
 }

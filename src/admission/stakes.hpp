@@ -18,8 +18,6 @@ namespace seawall::admission {
 /// By then a gateway that hears no other node has no request left waiting.
 constexpr Duration kStakeMemory = 15s;
 
-constexpr std::uint32_t kHearsayFormat = 100;
-
 bool is_sane(const Stake& stake);
 
 /// The stakes that one node has heard. A silent gateway keeps its stake for as long as it is in `config`.

@@ -16,7 +16,12 @@ constexpr double kMostRefused = 0.25;
 constexpr double kRefusedWhenHopeless = 0.875;
 constexpr double kFirstOpening = 0.05;
 constexpr double kWideningATick = 1.06;
+constexpr double kNarrowingATick = 0.85;
+constexpr int kTicksOfDelay = 2;
 constexpr int kTicksToBegin = 10;
+/// The backlog of a burst or a pause is at its longest at once. Under overload it grows, tick after tick.
+constexpr int kTicksOfGrowth = 4;
+constexpr double kFastGrowth = 0.1;
 constexpr int kTicksToEnd = 5;
 constexpr double kLeastChurners = 10;  // handshakes a second
 
@@ -36,6 +41,8 @@ bool comes_due(double& owed, double share) {
 
 Strain::Relief Strain::relieve(Duration lag, Weight weight) {
   ++seen_.requests;
+  latest_lag_ = lag;
+  seen_.longest_lag = std::max(seen_.longest_lag, lag);
   seen_.delayed += lag > kDelayed ? 1 : 0;
   seen_.late += lag > kLate ? 1 : 0;
   if (weight >= level_) return {.refuse = true};
@@ -43,11 +50,18 @@ Strain::Relief Strain::relieve(Duration lag, Weight weight) {
   if (ticks_left_ == 0) return {};
   if (lag >= kHopeless) return {.refuse = comes_due(refusals_owed_, kRefusedWhenHopeless), .close = true};
   return {.refuse = comes_due(refusals_owed_, kMostRefused * way_between(lag, kLate, kVeryLate)),
-          .close = comes_due(closings_owed_, way_between(lag, kVeryLate, kHopeless))};
+          .close = comes_due(closings_owed_, closing_share(lag))};
+}
+
+// A backlog that is shrinking needs no help, and each client that is closed in vain costs a handshake.
+double Strain::closing_share(Duration lag) const {
+  if (growth_ > kFastGrowth) return lag > kLate ? std::min(2 * growth_, 1.0) : 0;
+  return growth_ < -kFastGrowth ? 0 : way_between(lag, kVeryLate, kHopeless);
 }
 
 bool Strain::admit_handshake(Weight weight, Instant now) {
   if (weight >= level_ || std::max(seen_.handshake_lag, handshake_lag_) > kHopeless) return false;
+  if (opening_ < 1 && latest_lag_ > kLate) return false;  // the door is the gateway's, and may still be open
   if (weight < kChurner) return true;
   const bool admitted = churners_.take(1, weight, most_churners_, now);
   seen_.churners += admitted ? 1 : 0;
@@ -61,15 +75,21 @@ void Strain::note_input_lag(Duration lag) {
 
 void Strain::tick(Duration elapsed) {
   const Seen seen = std::exchange(seen_, {});
-  // One worker of several may be the one that is behind.
+  if (seen.requests == 0) latest_lag_ = {};
   const auto is_common = [&](int count) { return 8 * count > seen.requests; };
 
   // The limit falls to half of what they were taking, and then doubles in 5 s while they press on it.
   churner_rate_.add(seen.churners / to_seconds(elapsed), elapsed);
-  most_churners_ = is_common(seen.delayed) || seen.handshake_lag > kDelayed
+  delayed_ticks_ = is_common(seen.delayed) ? delayed_ticks_ + 1 : 0;
+  most_churners_ = delayed_ticks_ >= kTicksOfDelay || seen.handshake_lag > kDelayed
                        ? std::max(std::min(most_churners_, churner_rate_.value / 2), kLeastChurners)
                        : most_churners_ * std::exp2(to_seconds(elapsed) / (refused_churners_ ? 5 : 1));
   refused_churners_ = seen.refused_churners;
+
+  const double growth =
+      to_seconds(seen.longest_lag - std::exchange(last_longest_lag_, seen.longest_lag)) / to_seconds(elapsed);
+  growth_ += (growth - growth_) / kTicksOfGrowth;
+  growing_ticks_ = growth > 0 && is_common(seen.delayed) ? growing_ticks_ + 1 : 0;
 
   const bool late = is_common(seen.late) || seen.handshake_lag > kLate;
   late_ticks_ = std::clamp(late_ticks_ + (late ? 1 : -1), 0, kTicksToBegin);
@@ -80,9 +100,12 @@ void Strain::tick(Duration elapsed) {
   // While the door is still widening, lateness needs no second look.
   // Nor does that of handshakes, which no pause causes.
   handshake_lag_ = seen.handshake_lag;
-  const bool strained = late && (opening_ < 1 || late_ticks_ == kTicksToBegin || handshake_lag_ > kHopeless);
+  const bool strained = late && (opening_ < 1 || late_ticks_ == kTicksToBegin ||
+                                 growing_ticks_ >= kTicksOfGrowth || handshake_lag_ > kHopeless);
   ticks_left_ = strained ? kTicksToEnd : std::max(0, ticks_left_ - 1);
-  opening_ = ticks_left_ > 0 ? 0 : std::clamp(opening_ * kWideningATick, kFirstOpening, 1.0);
+  // Those who come back must not crowd out those who stayed, so it widens only while nothing waits.
+  const double change = opening_ < 1 && is_common(seen.delayed) ? kNarrowingATick : kWideningATick;
+  opening_ = ticks_left_ > 0 ? 0 : std::clamp(opening_ * change, kFirstOpening, 1.0);
 }
 
 }  // namespace seawall::admission

@@ -2,16 +2,17 @@
 //
 // Being busy is no sign of that, since batches grow with the load. Work that waits is, unless it is a burst
 // or the backlog of a pause. So the longer work has been late, the more is shed:
-//  - at once, some of the churners' handshakes, which cost the most and serve the fewest;
+//  - after 0.2 s, some of the churners' handshakes, which cost the most and serve the fewest;
 //  - after half a second, all that the heaviest sources ask;
-//  - after a second, light requests too. A refusal costs over half as much as an answer, so refusing alone
-//    would end with nobody served. What costs a gateway nothing is a client outside its door. So it refuses a
-//    few, and if that is not enough it closes connections as it answers them. Once requests wait for a
-//    second it closes all and refuses most, until those that are left can be served.
+//  - after a second, or as soon as the backlog keeps growing, light requests too. A refusal costs over half
+//    as much as an answer, so refusing alone would end with nobody served. What costs a gateway nothing is a
+//    client outside its door. So it refuses a few, and if that is not enough it closes connections as it
+//    answers them. Once requests wait for a second it closes all and refuses most, until those that are left
+//    can be served.
 #pragma once
 
 #include "admission/average.hpp"
-#include "admission/limits.hpp"
+#include "admission/bucket.hpp"
 
 namespace seawall::admission {
 
@@ -25,10 +26,10 @@ class Strain {
   /// Call it for each request, before any work is spent on it. `lag` is how long work is waiting at present.
   Relief relieve(Duration lag, Weight weight);
   bool admit_handshake(Weight weight, Instant now);
-  /// How long handshakes wait for other work, at the main process or a worker. It counts as the lag of
+  /// How long handshakes wait for other work. It counts as the lag of
   /// requests does, but only their own lag refuses light requests.
   void note_handshake_lag(Duration lag) { seen_.handshake_lag = std::max(seen_.handshake_lag, lag); }
-  /// The same for packets in the main process's socket. That wait may hold a pause, so it is believed only as
+  /// The same for packets in the shard's socket. That wait may hold a pause, so it is believed only as
   /// fast as ticks pass.
   void note_input_lag(Duration lag);
   void tick(Duration elapsed);
@@ -48,15 +49,23 @@ class Strain {
     bool refused_churners = false;
     Weight heaviest = 0;
     Duration handshake_lag{};
+    Duration longest_lag{};
   };
+
+  [[nodiscard]] double closing_share(Duration lag) const;
 
   Seen seen_;
   Duration handshake_lag_{};  ///< In the last tick.
+  Duration last_longest_lag_{};
+  double growth_ = 0;  ///< Of the lag, in seconds a second.
+  int growing_ticks_ = 0;
+  Duration latest_lag_{};
   Bucket churners_;
   Average churner_rate_;
   double most_churners_ = HUGE_VAL;  ///< Handshakes a second.
   bool refused_churners_ = false;
   double level_ = kWeights;  ///< Weights from here up are refused.
+  int delayed_ticks_ = 0;    ///< In a row.
   int late_ticks_ = 0;
   int ticks_left_ = 0;
   double refusals_owed_ = 0;

@@ -6,13 +6,10 @@ namespace seawall::admission {
 namespace {
 
 constexpr double kBorrowAboveLoad = 0.75;
-constexpr double kRecallPerSecond = 0.03;  // of the home share
-constexpr double kLongBacklogS = 0.15;
 
 // Shares of the sockets, or of the flow entries.
 constexpr double kFilling = 0.91;  // above it, connections that ask for nothing go
 constexpr double kCrowded = 0.94;  // above it, heavy sources lose connections
-constexpr double kVeryCrowded = 0.96;
 constexpr double kNearlyFull = 0.98;
 /// About how long a connection keeps its flow entry after it has closed.
 constexpr double kLingerS = 2;
@@ -23,32 +20,34 @@ constexpr Duration kFillingLasts = 1min;
 constexpr size_t kFloodersInAReport = 100;
 constexpr size_t kMostFloodersToTell = 100 * kFloodersInAReport;
 
-/// Room for every source of its connections, but no more than its cap could make notable.
-size_t sources_to_remember(NodeId self, const config::MeshConfig& config) {
-  size_t cap = 0;
-  for (const config::Origin& origin : config.origins) {
-    if (std::ranges::count(origin.gateways, self, &config::Gateway::id) > 0) cap = origin.cap_rps;
-  }
-  return std::clamp<size_t>(4 * cap, 1U << 13, 1U << 19);
-}
+/// A guest arrives with part of its time spent, so a burst of them can use only this many seconds of room.
+constexpr double kRoomInABurst = 0.7;
+constexpr double kLongBacklogS = 0.15;
+
+constexpr int kShardBits = 8 * sizeof(ShardIndex);
 
 bool is_sane(const Report& report) {
   const auto is_rate = [](float rate) { return std::abs(rate) < 1e9; };
-  return report.format() == kFormat && report.demand_size() == kWeights &&
-         std::ranges::all_of(report.demand(), is_rate) && is_rate(report.detours()) &&
-         is_rate(report.later_requests()) && is_rate(report.guests()) && is_rate(report.new_connections());
+  return report.demand_size() == kWeights && std::ranges::all_of(report.demand(), is_rate) &&
+         is_rate(report.detours()) && is_rate(report.later_requests()) && is_rate(report.guests()) &&
+         is_rate(report.new_connections());
 }
 
 }  // namespace
 
-Supervisor::Supervisor(NodeId self, const config::MeshConfig& config, size_t shards, std::uint64_t seed,
-                       Instant now)
-    : self_(self),
-      random_(seed),
-      sources_(sources_to_remember(self, config), random_()),
-      sockets_(random_()),
-      shards_(shards),
-      last_tick_(now) {
+// Room for every source of its connections, but no more than its cap could make notable.
+size_t Supervisor::bytes_for_sources(NodeId self, const config::MeshConfig& config) {
+  size_t cap = 0;
+  for (const config::Origin& origin : config.origins) {
+    if (std::ranges::count(origin.gateways, self, &config::Gateway::id) > 0) cap = origin.cap_rps;
+  }
+  return Sources::bytes_for(std::clamp<size_t>(4 * cap, 1U << 13, 1U << 19));
+}
+
+Supervisor::Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts, const Sources& sources,
+                       std::uint64_t seed, Instant now)
+    : self_(self), random_(seed), counts_(counts), sources_(sources), sockets_(random_()), last_tick_(now) {
+  sources_.set_seed(counts_.seed = random_());
   reconfigure(config, now);
 }
 
@@ -63,7 +62,7 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
   share_.set_home(home_share(origin, self_), now);
   services_.clear();
   for (const config::Service& declared : config.services) {
-    Service& service = services_.emplace_back(stable_hash(declared.name), number_of(declared.name));
+    Service& service = services_.emplace_back(stable_hash(declared.name), counts_.number_of(declared.name));
     const auto settings = config.gateway.services.find(declared.name);
     if (settings == config.gateway.services.end()) continue;
     const auto gateways = static_cast<double>(origin.gateways.size());
@@ -76,20 +75,10 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
   counts_only_ = config.filter.count_only;
 }
 
-size_t Supervisor::number_of(const std::string& service) {
-  return numbers_.try_emplace(service, numbers_.size()).first->second;
-}
-
-void Supervisor::handle_summary(size_t shard, const Summary& summary, Instant now) {
-  ShardState& state = shards_.at(shard);
-  state.listening = summary.allowance == state.sent;
-  state.asked += summary.asked.below();
-  state.last = {.held = summary.held,
-                .unread = summary.unread,
-                .waiting = summary.waiting,
-                .waiting_light = summary.waiting_light,
-                .in_flight = summary.in_flight,
-                .opening = summary.opening};
+void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instant now) {
+  if (shard != kSupervisorsShard) openings_[shard] = summary.opening;
+  for (const auto& [connection, client, can_evict] : summary.opened)
+    sockets_.open(connection << kShardBits | shard, client, can_evict);
   since_tick_.asked += summary.asked;
   since_tick_.first_requests += summary.first_requests;
   since_tick_.sheds |= summary.sheds;
@@ -104,6 +93,13 @@ void Supervisor::handle_summary(size_t shard, const Summary& summary, Instant no
     if (finding != Sources::Finding::none && flooders_.size() < kMostFloodersToTell)
       flooders_.push_back(source);
   }
+  for (const std::uint64_t connection : summary.closed) sockets_.close(connection << kShardBits | shard);
+}
+
+void Supervisor::on_shard_exit(ShardIndex shard) {
+  counts_.remove(shard);
+  openings_.erase(shard);
+  sockets_.close_if([shard](std::uint64_t id) { return static_cast<ShardIndex>(id) == shard; });
 }
 
 void Supervisor::handle_report(NodeId from, const Report& report, Instant now) {
@@ -112,7 +108,10 @@ void Supervisor::handle_report(NodeId from, const Report& report, Instant now) {
   peer->second.report = report;
   peer->second.heard = now;
   const Instant since{Duration(report.loan_since_ns())};
-  if (peer->second.origin == origin_ && since <= now) share_.borrow(from, report.loan(), since);
+  if (peer->second.origin == origin_ && since <= now) {
+    share_.borrow(from, report.loan(), since);
+    set_limit(set_aside_, now);  // or the loan would lie idle until the next tick
+  }
   for (const std::uint64_t source : report.flooders()) sources_.record_flooder({source}, now);
 }
 
@@ -133,20 +132,13 @@ Tick Supervisor::measure(Duration elapsed) {
   closings_.add(sockets_.take_closed() / seconds, elapsed);
   settled_connections_.add(sockets_.count(), elapsed);
 
-  double opening = 0;
-  for (Service& service : services_) service.in_flight = 0;
-  for (ShardState& shard : shards_) {
-    shard.demand.add(std::exchange(shard.asked, 0) / seconds, elapsed);
-    opening += shard.last.opening / shards_.size();
-    for (Service& service : services_) {
-      if (service.number < shard.last.in_flight.size())
-        service.in_flight += shard.last.in_flight[service.number];
-    }
-  }
+  double shut = 0;
+  for (const auto& [shard, opening] : openings_) shut += (1 - opening) / openings_.size();
+  opening_ = shut < 0.001 ? 1 : std::max(0.0, 1 - shut);
   return {.elapsed = elapsed,
           .share = static_cast<double>(share_.total()),
           .first_requests = counts.first_requests / seconds,
-          .widest_opening = opening > 0.999 ? 1 : opening};
+          .widest_opening = opening_};
 }
 
 bool Supervisor::is_healthy(size_t service) const {
@@ -159,19 +151,20 @@ double Supervisor::places_for(size_t service) const {
 
 Report Supervisor::own_report(Instant now) {
   Report report;
-  report.set_format(kFormat);
   report.set_sent_at_ns(now.time_since_epoch().count());
   report.set_home(share_.home());
   report.mutable_demand()->Assign(demand_.by_weight.begin(), demand_.by_weight.end());
   report.set_later_requests(later_requests_.value);
   report.set_detours(detours_.value);
   report.set_guests(guests_.value);
-  bool keeps_up = true;
-  for (const ShardState& shard : shards_) {
-    report.set_waiting(report.waiting() + shard.last.waiting_light);
-    report.set_unread(report.unread() + shard.last.unread);
-    keeps_up &= shard.last.opening > 0;
-  }
+  report.set_waiting(std::max(0, counts_.waiting_below(kHeavy)));
+  // A few are always unread for a moment. kFullLoad allows for those, and loans should not follow their
+  // noise.
+  const int unread = counts_[Counts::kUnread];
+  const int lasting = std::min(unread, std::exchange(unread_before_, unread));
+  report.set_unread(lasting > std::max((1 - kFullLoad) * share_.total(), std::sqrt(share_.total())) ? lasting
+                                                                                                    : 0);
+  const bool keeps_up = std::ranges::none_of(openings_, [](const auto& each) { return each.second == 0; });
   report.set_connections(sockets_.count());
   report.set_new_connections(std::max(0.0, sockets_.count() - settled_connections_.value));
   report.set_lingering(std::lround(closings_.value * kLingerS));
@@ -184,7 +177,7 @@ Report Supervisor::own_report(Instant now) {
       });
   for (size_t index = 0; index < services_.size(); ++index) {
     if (conditions_.takes_guests && !lends_its_share && keeps_up && is_healthy(index) &&
-        services_[index].in_flight < kBusyLoad * places_for(index))
+        counts_[Counts::in_flight_for(services_[index].number)] < kBusyLoad * places_for(index))
       report.add_services(services_[index].hash);
   }
   for (; !flooders_.empty() && std::cmp_less(report.flooders_size(), kFloodersInAReport);
@@ -194,7 +187,8 @@ Report Supervisor::own_report(Instant now) {
 }
 
 Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
-                                         const std::map<size_t, Load>& origins, Instant now) {
+                                         const std::map<size_t, Load>& origins, Duration elapsed,
+                                         Instant now) {
   Allowance::Service terms{.healthy = is_healthy(service),
                            .max_in_flight = places_for(service),
                            .max_rps = services_[service].max_rps};
@@ -204,51 +198,78 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
     if (peer.is_live(now) && std::ranges::count(peer.report.services(), services_[service].hash) > 0)
       hosts[peer.origin].push_back(id);
   }
-  for (const auto& [origin, gateways] : hosts) {
-    if (origin != origin_) serving += origins.at(origin);
-    for (const NodeId id : gateways) {
-      if (now - *peers_.at(id).heard > 4 * kTickPeriod) continue;  // a detour to a dead host ends in doubt
-      const Load load(peers_.at(id).report);
-      (origin == origin_ ? terms.siblings : terms.detours)
-          .push_back({id, load.demand, load.capacity() - load.waiting, peers_.at(id).report.draining()});
-    }
+  for (const NodeId id : hosts[origin_]) {
+    if (const Peer& sibling = peers_.at(id); sibling.is_fresh(now))
+      terms.siblings.push_back(sibling.as_host(id));
   }
-  if (serving.home == 0 || own.home() == 0) return terms;
-  terms.excess_from = static_cast<Weight>(serving.demand.level_for(serving.capacity()));
-  // A burst is waited out. Light requests are excess only once they would have to wait long.
-  double& backlog_s = services_[service].backlog_s;
-  backlog_s += (serving.demand.below(kHeavy) - serving.capacity()) / serving.home * to_seconds(kTickPeriod);
-  backlog_s = std::clamp(backlog_s, 0.0, 2 * kLongBacklogS);
-  if (backlog_s < kLongBacklogS) terms.excess_from = std::max(terms.excess_from, kHeavy);
-  terms.hopeless_from = static_cast<Weight>(
-      std::min<double>(serving.demand.level_for(serving.capacity() / kBusyLoad) + 2, kFlooder));
+  hosts.erase(origin_);
+  for (const auto& [origin, gateways] : hosts) serving += origins.at(origin);
+  if (serving.home > 0 && own.home() > 0) {
+    // A burst is waited out. Light requests are excess only once they would have to wait long.
+    double& backlog_s = services_[service].backlog_s;
+    backlog_s += (serving.demand.below(kHeavy) - serving.capacity()) / serving.home * to_seconds(elapsed);
+    backlog_s = std::clamp(backlog_s, 0.0, 2 * kLongBacklogS);
+    const auto level = static_cast<Weight>(serving.demand.level_for(serving.capacity()));
+    terms.excess_from = level >= kHeavy ? level : backlog_s > kLongBacklogS ? 0 : kHeavy;
+  }
+  offer_detours(terms, hosts, origins, now);
   return terms;
 }
 
-// A lender keeps enough to be no more loaded than its origin as a whole, and what it can spare goes to its
-// siblings in proportion to what they ask. Nobody can use a permit for a second after its loan ends, so what
-// siblings are queueing for is called in slowly.
-std::uint32_t Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& reports,
-                                    const Surroundings& loads, Duration elapsed, Instant now) {
+void Supervisor::offer_detours(Allowance::Service& terms, const std::map<size_t, std::vector<NodeId>>& hosts,
+                               const std::map<size_t, Load>& origins, Instant now) const {
   const double home = share_.home();
-  if (home == 0) return 0;
+  double senders = 0;
+  for (const auto& [index, origin] : origins) senders += origin.takes_clients ? origin.home : 0;
+  double steady = 0;
+  double room = 0;
+  for (const auto& [origin, gateways] : hosts) {
+    const bool is_draining = !origins.at(origin).takes_clients;
+    for (const NodeId id : gateways) {
+      const Peer& peer = peers_.at(id);
+      if (!peer.is_fresh(now)) continue;
+      const Load load(peer.report);
+      if (!load.takes_clients && !is_draining) continue;  // it has lent its share
+      if (is_draining && terms.excess_from < kFlooder) {
+        // It lives on guests. Sent whenever it reported room, they would come in waves, so each sends its
+        // part.
+        const double spare = std::max(0.0, load.home - load.demand.below() + peer.report.guests());
+        steady +=
+            terms.detours
+                .emplace_back(id, Demand(), spare * home / std::max(senders, 1.0), peer.report.draining())
+                .capacity;
+      } else {
+        room += terms.detours.emplace_back(peer.as_host(id)).room_for(kNewcomer);
+      }
+    }
+  }
+  const double for_lulls = terms.excess_from == 0 ? 3 * std::sqrt(home) : 0;
+  terms.most_detours_per_s = kRoomInABurst * room * home / std::max(origins.at(origin_).home, 1.0) +
+                             (steady > 0 ? steady + std::sqrt(home) : detours_.value + for_lulls);
+}
+
+// A lender keeps enough to be no more loaded than its origin as a whole, and what it can spare goes to its
+// siblings in proportion to what they ask.
+void Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, const Surroundings& loads,
+                           Duration elapsed, Instant now) {
+  const double home = share_.home();
+  if (home == 0) return set_limit(0, now);
   const double level = std::max<double>(kHeavy, loads.origin.demand.level_for(loads.origin.home / kBusyLoad));
   const double origin_load = std::max(loads.origin.demand.below(level) / loads.origin.home, kBorrowAboveLoad);
+  need_.span_s = origin_load > 1 ? 4 : 2;  // under excess, each change of a loan loses permits
   need_.add((loads.gateway.demand.below(level) + loads.gateway.unread) / origin_load, elapsed);
-  if (conditions_.withdrawn) need_.value = std::min(need_.value, latest_demand_.value / origin_load);
-  const double need = need_.value + loads.gateway.waiting * (origin_load < kFullLoad ? 1 : 0);
-  // A brief loan ties a permit up for longer than the borrower has it, so no mere lull is lent out.
-  double spare =
-      home - std::max(conditions_.withdrawn ? need : std::max(need + std::sqrt(need) / 2, home / 10), 1.0);
-  if (loads.origin.waiting > loads.gateway.waiting && loads.gateway.waiting < reserve_for(home))
-    spare = std::max(spare, on_loan_ - kRecallPerSecond * home * to_seconds(kTickPeriod));
-  spare = conditions_.lends ? std::max(spare, 0.0) : 0;
+  const bool hands_over = conditions_.withdrawn && loads.origin.takes_clients;
+  if (hands_over) need_.value = std::min(need_.value, latest_demand_.value / origin_load);
+  const double need = need_.value + (origin_load < kFullLoad ? loads.gateway.waiting : 0);
+  // Nobody can use a permit for a second after its loan ends, so no mere lull is lent out while all fits.
+  const double kept = std::max(hands_over || origin_load > 1 ? need : need + std::sqrt(need) / 2, 1.0);
+  const double spare = conditions_.lends ? std::max(home - kept, 0.0) : 0;
 
   double asked = 0;
   for (const auto& [id, peer] : peers_) {
     if (peer.origin == origin_ && peer.is_live(now)) asked += peer.report.wants();
   }
-  on_loan_ = std::min(spare, asked);
+  const double on_loan = std::min(spare, asked);
   for (auto& [id, report] : reports) {
     const Peer& peer = peers_.at(id);
     if (peer.origin != origin_) continue;
@@ -258,70 +279,46 @@ std::uint32_t Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& repo
                         ? std::max(0.0, loads.gateway.demand.below(level) / kBorrowAboveLoad - home)
                         : std::max(0.0, need / kBusyLoad - home)));
     if (!peer.is_live(now) || asked == 0) continue;
-    const auto offer = static_cast<std::uint32_t>(peer.report.wants() * on_loan_ / asked);
-    report.set_loan(share_.lend(id, offer, permits_.committed(), now));
+    const auto offer = static_cast<std::uint32_t>(peer.report.wants() * on_loan / asked);
+    set_limit(offer - std::min(offer, share_.lent_to(id)), now);
+    report.set_loan(share_.lend(id, offer, std::max(0, counts_.pool.held()), now));
     report.set_loan_since_ns(peer.report.sent_at_ns());
   }
-  return static_cast<std::uint32_t>(std::max(0.0, on_loan_ - (home - share_.own())));
+  // What it would lend besides, once that has cooled.
+  set_limit(static_cast<std::uint32_t>(std::max(0.0, on_loan - (home - share_.own()))), now);
 }
 
-std::vector<std::optional<Allowance>> Supervisor::divide(const Allowance& whole, std::uint32_t set_aside,
-                                                         Instant now) {
-  // Each shard gets what it is asked for, and an even part of what is left.
+void Supervisor::set_limit(std::uint32_t set_aside, Instant now) {
   const Instant until = now + 2 * kTickPeriod;
-  const std::uint32_t total = share_.total_at(until) - std::min(set_aside, share_.own());
-  double demand = 0;
-  for (const ShardState& shard : shards_) demand += shard.demand.value;
-  const double even = std::max(total - demand, total / 10.0 + 1) / shards_.size();
-  std::vector<Quotas::Need> needs;
-  needs.reserve(shards_.size());
-  for (const ShardState& shard : shards_) {
-    needs.push_back(
-        {(std::max(shard.demand.value, 0.0) + even) / (std::max(demand, 0.0) + even * shards_.size()),
-         shard.listening, shard.last.held, shard.last.unread});
-  }
-  const std::vector<std::uint32_t>& permits = permits_.divide(total, needs);
-  for (Quotas::Need& need : needs) need.held = need.unread;
-  const std::vector<std::uint32_t>& own =
-      own_permits_.divide(share_.own() - std::min(set_aside, share_.own()), needs);
-
-  std::vector<std::optional<Allowance>> allowances(shards_.size());
-  for (size_t index = 0; index < shards_.size(); ++index) {
-    if (!std::exchange(shards_[index].listening, false)) continue;
-    Allowance& allowance = allowances[index].emplace(whole);
-    allowance.number = ++shards_[index].sent;
-    allowance.permits = permits[index];
-    allowance.own = std::min(own[index], permits[index]);
-    allowance.until = until;
-    allowance.headroom = std::lround(std::sqrt(std::max(0.0, demand_.below(kHeavy)) * needs[index].part) / 2);
-    for (auto& [number, service] : allowance.services) {
-      service.max_in_flight /= shards_.size();
-      service.max_rps *= needs[index].part;
-    }
-  }
-  return allowances;
+  set_aside_ = set_aside = std::min(set_aside, share_.own());
+  counts_.limit.own = static_cast<int>(share_.own() - set_aside);
+  const int permits = static_cast<int>(share_.total_at(until) - set_aside);
+  const int gained = permits - counts_.limit.permits.exchange(permits);
+  // Borrowed permits have their own place in the second, so the pace must not hold them back.
+  if (gained > 0 && permits > counts_.limit.own)
+    counts_.paced_until = counts_.paced_until.load() - from_seconds(static_cast<double>(gained) / permits);
+  counts_.limit.until = until;
 }
 
-std::vector<Sockets::ConnectionId> Supervisor::choose_evictions(double flows, Instant now) {
+std::vector<Supervisor::Eviction> Supervisor::choose_evictions(double flows, Instant now) {
   constexpr double kMostInATick = 500;
   const double fullness = std::max(sockets_.count() / max_connections_, flows / max_flows_);
   if (fullness > kFilling && !counts_only_) filling_until_ = now + kFillingLasts;
-  is_short_of_flows_ = flows / max_flows_ > kCrowded;
   if (fullness <= kCrowded || counts_only_) return {};
   // A third at a time, since the other gateways are making room too.
   const double excess = sockets_.count() * (1 - kCrowded / fullness) - sockets_.leaving();
   if (excess <= 0) return {};
-  return sockets_.evict(std::min(std::ceil(excess / 3), kMostInATick), flows / max_flows_ > kVeryCrowded,
-                        sources_, now, conditions_.is_exempt);
-}
-
-bool Supervisor::must_leave_room(SourceId source) const {
-  return (is_short_of_flows_ || sockets_.count() / max_connections_ > kVeryCrowded) &&
-         sockets_.has_enough(source, max_connections_ - sockets_.count());
+  std::vector<Eviction> evictions;
+  for (const std::uint64_t id :
+       sockets_.evict(std::min(std::ceil(excess / 3), kMostInATick), flows / max_flows_ > kVeryCrowded,
+                      sources_, now, conditions_.is_exempt))
+    evictions.push_back({static_cast<ShardIndex>(id), id >> kShardBits});
+  return evictions;
 }
 
 Supervisor::Orders Supervisor::tick(Instant now) {
   share_.advance(now);
+  counts_.pool.advance(now);
   const bool sheds = since_tick_.sheds;
   const Tick tick = measure(now - std::exchange(last_tick_, now));
   const Report own = own_report(now);
@@ -337,7 +334,6 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   }
   door_.update(loads, tick);
   sources_.count_time(tick.elapsed, !sheds && loads.mesh.demand.below() < loads.mesh.capacity());
-  overload_.add(loads.mesh.demand.below(kHeavy) > loads.mesh.capacity() ? 1 : 0, tick.elapsed);
   refuse_flooders_ = loads.mesh.demand.below(kWeights) > kBusyLoad * loads.mesh.home;
   // The busy mesh is what lets a suspect be refused, and so shows whether it is a flooder.
   if (loads.mesh.demand.below() > kBusyLoad * loads.mesh.home) busy_until_ = now + 1s;
@@ -346,14 +342,27 @@ Supervisor::Orders Supervisor::tick(Instant now) {
 
   Orders orders{.bans = std::exchange(bans_, {}), .evictions = choose_evictions(all.connections, now)};
   for (const auto& [id, peer] : peers_) orders.reports.emplace_back(id, own);
-  const std::uint32_t set_aside = add_loans(orders.reports, loads, tick.elapsed, now);
-  Allowance whole{.overloaded = overload_.value > 0.6,
-                  .refuse_flooders = refuse_flooders_,
-                  .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,
-                  .moving_share = door_.moving_share()};
+  add_loans(orders.reports, loads, tick.elapsed, now);
+  // Headroom leaves a few permits unused, so there is more of it during an attack.
+  const bool has_flooders = loads.mesh.demand.by_weight[kFlooder] >= 1;
+  orders.allowance = {.shards = static_cast<std::uint32_t>(std::max<size_t>(openings_.size(), 1)),
+                      .headroom = static_cast<int>(std::lround(
+                          std::sqrt(std::max(0.0, demand_.below(kHeavy))) * (has_flooders ? 0.75 : 0.5))),
+                      .refuse_flooders = refuse_flooders_,
+                      .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,
+                      .crowded_by_flows = all.connections > kCrowded * max_flows_,
+                      .moving_share = door_.moving_share(),
+                      .evicted = sockets_.losing_many()};
   for (size_t service = 0; service < services_.size(); ++service)
-    whole.services[services_[service].number] = terms_for(service, own, origins, now);
-  orders.allowances = divide(whole, set_aside, now);
+    orders.allowance.services[services_[service].number] =
+        terms_for(service, own, origins, tick.elapsed, now);
+  // Bots that wake are light for a moment, and until refused clients retry, newcomers are not late.
+  if (orders.allowance.excess_from() == 0) {
+    if (now - std::exchange(last_excess_, now) > 20s) excess_began_ = now;
+    orders.allowance.overloaded = now - excess_began_ > 1s;
+  }
+  if (has_flooders)
+    orders.allowance.headroom_from = std::clamp(orders.allowance.excess_from(), kHeavy, kChurner);
   return orders;
 }
 

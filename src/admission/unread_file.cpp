@@ -29,19 +29,27 @@ UnreadFile::UnreadFile(Loop& loop, const Path& in_memory, Path on_disk)
       saving_(loop, 100ms, [this](Instant now) { save(now); }) {
   if (!(std::ifstream(on_disk_) >> saved_)) saved_ = 0;
   const bool has_rebooted = !std::filesystem::exists(in_memory);
-  const UniqueFd descriptor(open(in_memory.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
-  check_errno(descriptor.get(), "open " + in_memory.string());
-  errno = posix_fallocate(descriptor.get(), 0, sizeof(Memory));
+  file_ = UniqueFd(open(in_memory.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  check_errno(file_.get(), "open " + in_memory.string());
+  errno = posix_fallocate(file_.get(), 0, sizeof(Memory));
   check_errno(errno == 0 ? 0 : -1, "write " + in_memory.string());
-  void* memory = mmap(nullptr, sizeof(Memory), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor.get(), 0);
+  void* memory = mmap(nullptr, sizeof(Memory), PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
   check_errno(memory == MAP_FAILED ? -1 : 0, "map " + in_memory.string());
   memory_ = static_cast<Memory*>(memory);
-  if (has_rebooted) memory_->count = saved_;
-  if (memory_->version == 0) *memory_ = {memory_->count, 1, static_cast<std::uint32_t>(secret_number())};
+  set(has_rebooted ? saved_ : get());
+  for (Memory::Shard& shard : memory_->shards) shard.count = 0;
+  if (memory_->version == 0) memory_->boot = static_cast<std::uint32_t>(secret_number());
+  memory_->version = 2;
+}
+
+std::uint32_t UnreadFile::get() const {
+  std::uint32_t count = memory_->count;
+  for (const Memory::Shard& shard : memory_->shards) count += shard.count;
+  return count;
 }
 
 void UnreadFile::save(Instant now) {
-  peak_ = std::max(peak_, memory_->count);
+  peak_ = std::max(peak_, get());
   if (is_saving_ || (peak_ <= saved_ && now < next_lowering_)) return;
   next_lowering_ = now + kPeakLasts;
   const std::uint32_t peak = std::exchange(peak_, 0);
@@ -59,7 +67,7 @@ void UnreadFile::save(Instant now) {
 UnreadFile::~UnreadFile() {
   disk_.reset();
   try {
-    if (is_saving_ || has_failed_ || memory_->count != saved_) store(on_disk_, memory_->count);
+    if (is_saving_ || has_failed_ || get() != saved_) store(on_disk_, get());
   } catch (const std::exception& error) {
     spdlog::warn("{}", error.what());
   }

@@ -3,38 +3,51 @@
 // there too.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
 
 #include "base/files.hpp"
 #include "base/thread_pool.hpp"
+#include "base/unique_fd.hpp"
+#include "ipc/shard_id.hpp"
 
 namespace seawall::admission {
 
 class UnreadFile {
  public:
+  /// The file in memory. That of 0.3.0 ends after `count`, and version 1 after `boot`.
+  struct Memory {
+    struct alignas(64) Shard {
+      std::atomic<std::uint32_t> count;
+    };
+
+    std::uint32_t count;  ///< The supervisor's.
+    std::uint32_t version;
+    std::uint32_t boot;
+    std::array<Shard, ipc::kMostShards> shards;
+  };
+
   UnreadFile(Loop& loop, const Path& in_memory, Path on_disk);
   UnreadFile(const UnreadFile&) = delete;
   UnreadFile& operator=(const UnreadFile&) = delete;
   ~UnreadFile();
 
-  /// 0 if there are no files.
-  [[nodiscard]] std::uint32_t get() const { return memory_->count; }
-  /// It costs no system call, and outlives a crash of this process.
+  /// Of all processes. It starts as the previous run's, or as 0 if there are no files.
+  [[nodiscard]] std::uint32_t get() const;
+  /// The supervisor's own. It costs no system call, and outlives a crash of this process.
   void set(std::uint32_t count) { memory_->count = count; }
+  /// For shards to map.
+  [[nodiscard]] int fd() const { return file_.get(); }
+  void clear_shard(size_t index) { memory_->shards.at(index).count = 0; }
   /// A random number that lasts as long as the copy in memory.
   [[nodiscard]] std::uint32_t boot() const { return memory_->boot; }
 
  private:
-  /// A file of 0.3.0 ends after `count`.
-  struct Memory {
-    std::uint32_t count;
-    std::uint32_t version;
-    std::uint32_t boot;
-  };
-
   /// No request waits for this.
   void save(Instant now);
 
+  UniqueFd file_;
   Memory* memory_;
   Path on_disk_;
   std::uint32_t saved_ = 0;

@@ -13,8 +13,8 @@ namespace seawall::admission {
 using Weight = std::uint8_t;
 
 constexpr size_t kWeights = 32;
-/// For a connection's first request, while even sources within their histories keep asking for too much. Most
-/// such requests are retries, and late already.
+/// A connection's first request counts as this in the demand. It also waits as this while light demand is
+/// excess, since most such requests are then retries, and late already.
 constexpr Weight kNewcomer = 1;
 /// Weights below it are *light*.
 constexpr Weight kHeavy = 2;

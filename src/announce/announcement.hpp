@@ -24,8 +24,9 @@ using Announcements = std::map<std::string, Announcement>;
 struct Session {
   std::string neighbour;
   bool established = false;
-  bool exporting = false;  ///< The neighbour has been given our prefixes.
-  std::string detail;      ///< BIRD's state and last error, for people.
+  bool exporting = false;        ///< The neighbour has been given our prefixes.
+  std::string detail;            ///< BIRD's state and last error, for people.
+  std::uint32_t flow_rules = 0;  ///< How many Flowspec rules the neighbour has been given.
 
   bool operator==(const Session&) const = default;
 };

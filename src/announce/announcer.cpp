@@ -64,6 +64,7 @@ class Announcer::Parts {
 
   Announcements wanted;
   std::set<std::string> barred;
+  FiltersByNeighbour filters;
   bool leaving = false;
   bool knows_sessions;
   std::vector<std::string> password_needs;
@@ -71,7 +72,7 @@ class Announcer::Parts {
   std::vector<std::function<void()>> handlers;
 
  private:
-  [[nodiscard]] const config::Site& site() const { return *config_.find_site(options_.site); }
+  [[nodiscard]] const config::Machine& site() const { return *config_.find_machine(options_.site); }
 
   [[nodiscard]] Announcements silence() const {
     Announcements silent;
@@ -120,7 +121,8 @@ class Announcer::Parts {
     for (const std::string& neighbour : barred) softened[neighbour] = {.announced = false};
     configs_due_ |= std::exchange(announced_, softened) != softened;
     if (configs_due_) {
-      order.set_announcing_config(bird_config(config_, site(), passwords_, announced_));
+      order.set_announcing_config(
+          bird_config(config_, site(), passwords_, announced_, leaving ? FiltersByNeighbour{} : filters));
       order.set_silent_config(bird_config(config_, site(), passwords_, silence()));
     }
     if (const auto end = farewells_.next_end()) retry_.set_no_later_than(*end);
@@ -160,7 +162,7 @@ class Announcer::Parts {
                      protocol.established() ? "up" : "down");
       }
       session = {session.neighbour, protocol.established(), protocol.exporting(),
-                 protocol.detail() + report.error()};
+                 protocol.detail() + report.error(), protocol.flow_rules()};
     }
     for (const auto& handler : handlers) handler();
   }
@@ -199,6 +201,12 @@ const Announcements& Announcer::wanted() const {
 void Announcer::bar(std::set<std::string> neighbours) {
   if (neighbours == parts_->barred) return;
   parts_->barred = std::move(neighbours);
+  parts_->send_configs();
+}
+
+void Announcer::set_filters(FiltersByNeighbour filters) {
+  if (filters == parts_->filters) return;
+  parts_->filters = std::move(filters);
   parts_->send_configs();
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "announce/announcement.hpp"
+#include "announce/upstream_filter.hpp"
 #include "base/files.hpp"
 #include "base/loop.hpp"
 #include "base/unique_fd.hpp"
@@ -39,6 +40,8 @@ class Announcer {
   [[nodiscard]] const Announcements& wanted() const;
   /// Withdraws from these neighbours at once, whatever is set, and no longer from any others.
   void bar(std::set<std::string> neighbours);
+  /// What to ask of the neighbours that take Flowspec. The rules lapse with the hold.
+  void set_filters(FiltersByNeighbour filters);
   /// Withdraws from every neighbour for good, whatever is set.
   void leave();
 

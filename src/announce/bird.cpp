@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
@@ -47,12 +48,20 @@ std::optional<std::string_view> final_line(std::string_view reply) {
   return line;
 }
 
+/// From a line such as "Routes: 0 imported, 5 exported, 0 preferred".
+std::uint32_t exported_routes(absl::string_view line) {
+  const absl::string_view before = line.substr(0, line.find(" exported"));
+  std::uint32_t count = 0;
+  return absl::SimpleAtoi(before.substr(before.rfind(' ') + 1), &count) ? count : 0;
+}
+
 }  // namespace
 
 wire::Report parse_protocols(std::string_view reply) {
   constexpr size_t kDetailColumn = 5;  // after name, protocol, table, state and time
   wire::Report report;
   wire::Report::Protocol* session = nullptr;
+  bool in_flowspec = false;
   for (const auto line : absl::StrSplit(std::string(reply), '\n')) {
     if (absl::StartsWith(line, "1002-")) {
       const std::vector<std::string> words = absl::StrSplit(line.substr(5), ' ', absl::SkipEmpty());
@@ -61,16 +70,21 @@ wire::Report parse_protocols(std::string_view reply) {
       session->set_name(words[0]);
       session->set_detail(absl::StrJoin(words.begin() + kDetailColumn, words.end(), " "));
       session->set_established(session->detail().starts_with("Established"));
-    } else if (session != nullptr && absl::StrContains(line, "BGP Next hop:") &&
-               absl::EndsWith(line, " ::")) {
+    } else if (session == nullptr) {
+      continue;
+    } else if (absl::StrContains(line, " Channel ")) {
+      in_flowspec = absl::EndsWith(line, " flow4");
+    } else if (in_flowspec) {
+      if (absl::StrContains(line, " Routes: ")) session->set_flow_rules(exported_routes(line));
+    } else if (absl::StrContains(line, "BGP Next hop:") && absl::EndsWith(line, " ::")) {
       // BIRD counts the routes as exported, and sends a withdrawal for each.
       session->set_established(false);
       session->set_exporting(false);
       session->set_detail(
           "Connected, but with no IPv4 next hop: give the interface an IPv4 address, or have the neighbour "
           "enable extended next hops");
-    } else if (session != nullptr && absl::StrContains(line, " Routes: ")) {
-      session->set_exporting(!absl::StrContains(line, " 0 exported"));
+    } else if (absl::StrContains(line, " Routes: ")) {
+      session->set_exporting(exported_routes(line) > 0);
     }
   }
   return report;

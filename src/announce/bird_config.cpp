@@ -3,7 +3,9 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <bit>
 
+#include "announce/flowspec.hpp"
 #include "base/error.hpp"
 
 namespace seawall::announce {
@@ -55,6 +57,41 @@ std::string session_options(const config::Neighbour& neighbour, const Passwords&
   return text;
 }
 
+std::string flow_route(const FlowRule& rule) {
+  std::string text = fmt::format("  route flow4 {{ dst {};", rule.destination.to_string());
+  if (rule.source) text += fmt::format(" src {};", rule.source->to_string());
+  const auto match = [&](std::string_view field, const Ranges& ranges) {
+    if (!ranges.empty()) text += fmt::format(" {} {};", field, to_string(ranges));
+  };
+  match("proto", rule.protocols);
+  match("dport", rule.ports);
+  match("icmp type", rule.icmp_types);
+  match("icmp code", rule.icmp_codes);
+  if (rule.only_fragments) text += " fragment is_fragment || first_fragment;";
+  if (!rule.bytes_per_s) return text + " };\n";
+  // The community is traffic-rate-bytes, whose value is a float.
+  return text + fmt::format(" }} {{ bgp_ext_community.add((generic, 0x80060000, {:#x})); }};\n",
+                            std::bit_cast<std::uint32_t>(*rule.bytes_per_s));
+}
+
+/// A table for one neighbour alone.
+std::string flow_table(const config::Neighbour& neighbour, const std::vector<FlowRule>& rules) {
+  std::string text = fmt::format("\nflow4 table t{0};\nprotocol static s{0} {{\n  flow4 {{ table t{0}; }};\n",
+                                 protocol_name(neighbour));
+  for (const FlowRule& rule : rules) text += flow_route(rule);
+  return text + "}\n";
+}
+
+// The rules are for this link, and our other links to the same network have other rates. So they stay at the
+// neighbour's router (NO_ADVERTISE) or, if that is a distant one, within its network (NO_EXPORT).
+std::string flow_channel(const config::Neighbour& neighbour) {
+  if (neighbour.bgp.flowspec_rules == 0) return "";
+  return fmt::format(
+      "  flow4 {{\n    table t{};\n    import none;\n"
+      "    export filter {{ bgp_community.add((65535, {})); accept; }};\n  }};\n",
+      protocol_name(neighbour), neighbour.bgp.multihop > 1 ? 0xff01 : 0xff02);
+}
+
 // Graceful restart is off because a neighbour must drop our routes as soon as a session ends. Over IPv6
 // the next hop is the session's own address if the neighbour takes that (RFC 8950), and else the interface's
 // IPv4 address.
@@ -68,7 +105,7 @@ protocol bgp {name} {{
   connect delay time 1;
   connect retry time 2;
   error wait time 1, 4;
-{options}  ipv4 {{
+{options}{flowspec}  ipv4 {{
     extended next hop {over_ipv6};
     import none;
     export {filter};
@@ -88,7 +125,7 @@ std::string read_password(const Path& file) {
   return password;
 }
 
-void check_passwords(const config::Site& site) {
+void check_passwords(const config::Machine& site) {
   for (const auto& neighbour : site.neighbours) {
     if (neighbour.bgp.password_file) read_password(*neighbour.bgp.password_file);
   }
@@ -100,8 +137,9 @@ std::string protocol_name(const config::Neighbour& neighbour) {
   return fmt::format("to_{}_{:08x}", readable, static_cast<std::uint32_t>(stable_hash(neighbour.name)));
 }
 
-std::string bird_config(const config::MeshConfig& mesh, const config::Site& site, const Passwords& passwords,
-                        const Announcements& announcements) {
+std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
+                        const Passwords& passwords, const Announcements& announcements,
+                        const FiltersByNeighbour& filters) {
   const IpAddress router_id = site.address.is_v4() ? site.address : IpAddress::from_v4(site.id.value);
   std::string text = fmt::format(
       "# Written by Seawall, and replaced at every change.\n"
@@ -115,11 +153,19 @@ std::string bird_config(const config::MeshConfig& mesh, const config::Site& site
     const auto found = announcements.find(neighbour.name);
     const Announcement announcement = found == announcements.end() ? Announcement{} : found->second;
     const config::Asn asn = neighbour.bgp.local_asn.value_or(mesh.asn);
+    if (neighbour.bgp.flowspec_rules > 0) {
+      UpstreamFilter filter =
+          filters.contains(neighbour.name) ? filters.at(neighbour.name) : UpstreamFilter{};
+      // Without a route through this link, a policer could only catch what is on its way to other sites.
+      if (!announcement.announced) filter.rest_bps.reset();
+      text += flow_table(neighbour, flow_rules(mesh, *mesh.find_site(site.site), neighbour, filter));
+    }
     text +=
         fmt::format(kSession, fmt::arg("name", protocol_name(neighbour)),
                     fmt::arg("local", neighbour.local_address.to_string()), fmt::arg("asn", asn),
                     fmt::arg("remote", neighbour.address.to_string()), fmt::arg("remote_asn", neighbour.asn),
                     fmt::arg("options", session_options(neighbour, passwords)),
+                    fmt::arg("flowspec", flow_channel(neighbour)),
                     fmt::arg("over_ipv6", neighbour.address.is_v4() ? "off" : "on"),
                     fmt::arg("filter", export_filter(neighbour.bgp, asn, announcement)));
   }

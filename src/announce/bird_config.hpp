@@ -5,6 +5,7 @@
 #include <string>
 
 #include "announce/announcement.hpp"
+#include "announce/upstream_filter.hpp"
 #include "config/mesh_config.hpp"
 
 namespace seawall::announce {
@@ -15,12 +16,13 @@ using Passwords = std::map<std::string, std::string>;
 /// Throws InputError if the file is missing, or holds what BIRD cannot quote.
 std::string read_password(const Path& file);
 /// Throws as that does, for any neighbour.
-void check_passwords(const config::Site& site);
+void check_passwords(const config::Machine& site);
 
 /// The name of a neighbour's session in BIRD.
 std::string protocol_name(const config::Neighbour& neighbour);
 
-std::string bird_config(const config::MeshConfig& mesh, const config::Site& site, const Passwords& passwords,
-                        const Announcements& announcements);
+std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
+                        const Passwords& passwords, const Announcements& announcements,
+                        const FiltersByNeighbour& filters = {});
 
 }  // namespace seawall::announce

@@ -4,7 +4,8 @@
 
 namespace seawall::announce {
 
-Announcements Farewells::soften(const config::Site& site, Announcements wanted, bool holding, Instant now) {
+Announcements Farewells::soften(const config::Machine& site, Announcements wanted, bool holding,
+                                Instant now) {
   const std::map<std::string, Heard> before = std::exchange(heard_, {});
   if (!holding) return wanted;
   for (const config::Neighbour& neighbour : site.neighbours) {

@@ -10,7 +10,7 @@ namespace seawall::announce {
 class Farewells {
  public:
   /// What to announce now, given what is wanted. `holding` says whether neighbours hear any of it.
-  Announcements soften(const config::Site& site, Announcements wanted, bool holding, Instant now);
+  Announcements soften(const config::Machine& site, Announcements wanted, bool holding, Instant now);
   /// When the answer will next change by itself.
   [[nodiscard]] std::optional<Instant> next_end() const;
 

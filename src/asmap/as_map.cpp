@@ -76,13 +76,17 @@ void PrefixTable::add(const Prefix& prefix, Asn asn) {
   lengths_.insert(prefix.length());
 }
 
-std::optional<Asn> PrefixTable::find(const IpAddress& address) const {
+std::optional<std::pair<Prefix, Asn>> PrefixTable::match(const IpAddress& address) const {
   for (const int length : lengths_) {
     if (length > address.bit_count()) continue;
-    if (const auto found = holders_.find(Prefix(address, length)); found != holders_.end())
-      return found->second;
+    if (const auto found = holders_.find(Prefix(address, length)); found != holders_.end()) return *found;
   }
   return std::nullopt;
+}
+
+std::optional<Asn> PrefixTable::find(const IpAddress& address) const {
+  const auto found = match(address);
+  return found ? std::optional(found->second) : std::nullopt;
 }
 
 std::vector<AsLink> parse_relationships(std::string_view text, const std::string& file_name) {

@@ -29,7 +29,8 @@ struct AsLink {
 class PrefixTable {
  public:
   void add(const Prefix& prefix, Asn asn);
-  /// The holder of the longest matching prefix.
+  /// The longest matching prefix, and its holder.
+  [[nodiscard]] std::optional<std::pair<Prefix, Asn>> match(const IpAddress& address) const;
   [[nodiscard]] std::optional<Asn> find(const IpAddress& address) const;
   [[nodiscard]] size_t size() const { return holders_.size(); }
 

@@ -1,6 +1,7 @@
 #include "base/address.hpp"
 
 #include <arpa/inet.h>
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -50,8 +51,10 @@ std::uint32_t IpAddress::v4() const {
 }
 
 std::string IpAddress::to_string() const {
+  // A gateway writes one for every request, and inet_ntop goes through printf.
+  if (!is_v6_) return fmt::format(FMT_COMPILE("{}.{}.{}.{}"), bytes_[0], bytes_[1], bytes_[2], bytes_[3]);
   std::array<char, INET6_ADDRSTRLEN> text{};
-  return inet_ntop(is_v6_ ? AF_INET6 : AF_INET, bytes_.data(), text.data(), text.size());
+  return inet_ntop(AF_INET6, bytes_.data(), text.data(), text.size());
 }
 
 Prefix::Prefix(IpAddress address, int length) : length_(length) {

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
@@ -118,6 +119,7 @@ void run_in_turns(Loop& loop) {
   Served& served = asio::use_service<Served>(static_cast<asio::execution_context&>(loop));
   const absl::Cleanup leave = [&] { served.in_turns = false; };
   served.in_turns = true;
+  const auto even_with_every_watch_served = asio::make_work_guard(loop);
   Cadence turns(kTurnPeriod);
   while (loop.run_one() > 0) {
     const Instant began = Clock::now();

@@ -7,7 +7,10 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include "base/error.hpp"
 #include "base/process.hpp"
@@ -40,16 +43,41 @@ NetworkNamespace NetworkNamespace::create() {
     check_errno(::unshare(CLONE_NEWNET), "make a network namespace");
     made = current();
   });
+  made.prepare();
+  return made;
+}
 
-  const UniqueFd socket = made.open_socket(SOCK_DGRAM);
+// Only a process of its own can make a user namespace, and this one is there for nothing else.
+NetworkNamespace NetworkNamespace::create_owned() {
+  int handle = -1;
+  const auto child = static_cast<pid_t>(check_errno(
+      ::syscall(SYS_clone, CLONE_NEWUSER | CLONE_NEWNET | CLONE_PIDFD | SIGCHLD, 0, &handle, 0, 0),
+      "make a user namespace (user.max_user_namespaces must allow one for each shard)"));
+  if (child == 0) {
+    ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+    ::close_range(0, ~0U, 0);
+    ::sleep(60);
+    ::_exit(1);
+  }
+  const absl::Cleanup end_child = [child] {
+    ::kill(child, SIGKILL);
+    ::waitpid(child, nullptr, 0);
+  };
+  NetworkNamespace made = current();
+  NetworkNamespace(UniqueFd(handle)).visit([&] { made = current(); });
+  made.prepare();
+  return made;
+}
+
+void NetworkNamespace::prepare() const {
+  const UniqueFd socket = open_socket(SOCK_DGRAM);
   ifreq loopback{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_flags = IFF_UP}};
   check_errno(::ioctl(socket.get(), SIOCSIFFLAGS, &loopback), "bring loopback up");
   // A new namespace inherits these from the host, whose choices must not matter here.
   for (const char* scope : {"all", "default"}) {
-    made.set(fmt::format("ipv4/conf/{}/rp_filter", scope), "0");
-    made.set(fmt::format("ipv4/conf/{}/forwarding", scope), "0");
+    set(fmt::format("ipv4/conf/{}/rp_filter", scope), "0");
+    set(fmt::format("ipv4/conf/{}/forwarding", scope), "0");
   }
-  return made;
 }
 
 void NetworkNamespace::visit(const std::function<void()>& work) const {

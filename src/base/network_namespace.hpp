@@ -19,6 +19,9 @@ class NetworkNamespace {
  public:
   /// An empty one, with loopback up.
   static NetworkNamespace create();
+  /// Likewise, but it belongs to a new user namespace of which our user is the owner. So we may use
+  /// TCP_REPAIR and set addresses in it even after we have given up every capability.
+  static NetworkNamespace create_owned();
   /// The one that the calling thread is in.
   static NetworkNamespace current();
   /// The one that a file such as /proc/PID/ns/net stands for, unless that is gone.
@@ -42,6 +45,8 @@ class NetworkNamespace {
 
  private:
   explicit NetworkNamespace(UniqueFd fd) : fd_(std::move(fd)) {}
+
+  void prepare() const;
 
   UniqueFd fd_;
 };

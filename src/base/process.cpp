@@ -3,8 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include "base/error.hpp"
@@ -44,21 +46,9 @@ std::vector<std::string> environment_with(const std::vector<std::string>& extra)
   return entries;
 }
 
-}  // namespace
-
-Process::Process(const Command& command) {
-  const Path program = find_program(command.arguments.at(0));
-  const auto environment = environment_with(command.environment);
-  const auto argv = pointers_to(command.arguments);
-  const auto envp = pointers_to(environment);
-  UniqueFd output;
-  if (command.output) {
-    output.reset(check_errno(::open(command.output->c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
-                             "open " + command.output->string()));
-  }
-
-  pid_ = check_errno(::fork(), "start " + program.string());
-  if (pid_ != 0) return;
+[[noreturn, gnu::noinline]] void become(const Command& command, const Path& program,
+                                        const std::vector<char*>& argv, const std::vector<char*>& envp,
+                                        const UniqueFd& output) {
   ::prctl(PR_SET_PDEATHSIG, command.parent_death_signal);
   sigset_t none;
   sigemptyset(&none);
@@ -72,6 +62,27 @@ Process::Process(const Command& command) {
   if (command.before_exec) command.before_exec();
   ::execve(program.c_str(), argv.data(), envp.data());
   ::_exit(127);
+}
+
+}  // namespace
+
+Process::Process(const Command& command) {
+  const Path program = find_program(command.arguments.at(0));
+  const auto environment = environment_with(command.environment);
+  const auto argv = pointers_to(command.arguments);
+  const auto envp = pointers_to(environment);
+  UniqueFd output;
+  if (command.output) {
+    output.reset(check_errno(::open(command.output->c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
+                             "open " + command.output->string()));
+  }
+
+  // fork() would copy the page tables, holding up every thread, and leave each page to fault at its next
+  // write.
+  const pid_t child =
+      ::vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork,bugprone-unsafe-functions)
+  if (child == 0) become(command, program, argv, envp, output);  // NOLINT(clang-analyzer-unix.Vfork)
+  pid_ = check_errno(child, "start " + program.string());
 }
 
 Process::Process(Process&& other) noexcept
@@ -107,6 +118,13 @@ std::optional<int> Process::reap(int flags) {
     exit_code_ = WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
   }
   return exit_code_;
+}
+
+void drop_capabilities() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, 2> none{};
+  check_errno(::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), "give up new privileges");
+  check_errno(::syscall(SYS_capset, &header, none.data()), "give up capabilities");
 }
 
 Finished run(Command command) {

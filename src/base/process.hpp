@@ -18,7 +18,7 @@ struct Command {
   std::vector<std::string> environment;  ///< KEY=VALUE entries, on top of this process's own.
   std::optional<Path> output;            ///< A file that stdout and stderr are appended to.
   int parent_death_signal = SIGKILL;     ///< Sent when the starting thread ends; 0 for none.
-  std::function<void()> before_exec;     ///< Runs in the child, so only async-signal-safe calls are allowed.
+  std::function<void()> before_exec;     ///< Runs in the child, which shares this memory: only system calls.
 };
 
 /// A running child, which is killed and reaped when this goes.
@@ -44,6 +44,9 @@ class Process {
   pid_t pid_ = -1;
   std::optional<int> exit_code_;
 };
+
+/// For good, and for the calling thread alone.
+void drop_capabilities();
 
 struct Finished {
   int exit_code = 0;

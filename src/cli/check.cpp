@@ -6,10 +6,10 @@
 #include "cli/check_ledger.hpp"
 #include "cli/commands.hpp"
 #include "filter/preflight.hpp"
-#include "gateway/setup.hpp"
+#include "gateway/supervisor/setup.hpp"
 #include "identity/profile.hpp"
 #include "ledger/keyring.hpp"
-#include "proxy/io/certificates.hpp"
+#include "proxy/tls/certificates.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -42,9 +42,17 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
     const auto loaded = gateway::load_service(profile.mesh, service, profile.folder);
     expiry = gateway::expiry_of(loaded);
     list_due = proxy::first_update(proxy::read_revocation_lists(loaded.client_ca(), "the CA file"));
+    for (const std::string& host : service.hosts) {
+      if (!service.tls || proxy::cover(proxy::read_certified_keys(loaded.certificate(), loaded.key()), host))
+        continue;
+      return {Level::error, service.name, fmt::format("its certificate is not for {}", host),
+              fmt::format("replace {}, or take the name out of hosts", service.tls->certificate.string())};
+    }
   } catch (const Error& error) {
     return {Level::error, service.name, error.what(), "install the PEM files that mesh.toml names"};
   }
+  if (service.protocol == config::Protocol::tcp)
+    return {Level::ok, service.name, "it is passed through unopened"};
   if (!expiry) return {Level::ok, service.name, "it is served as plain HTTP"};
   constexpr int kNoticeDays = 14;
   const std::chrono::seconds left(*expiry - std::time(nullptr));
@@ -61,7 +69,18 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
                             : Finding{Level::ok, service.name, text};
 }
 
-std::vector<Finding> check_passwords(const config::Site& site) {
+Finding check_name(const config::MeshConfig& mesh, const std::string& service, const std::string& name) {
+  try {
+    const std::set<IpAddress> addresses = gateway::look_up(name);
+    gateway::require_outside(mesh.prefixes, name, addresses);
+    return {Level::ok, service, fmt::format("{} is at {}", name, gateway::to_string(addresses))};
+  } catch (const Error& error) {
+    return {Level::error, service, error.what(),
+            "give the application's own address that name in DNS or /etc/hosts"};
+  }
+}
+
+std::vector<Finding> check_passwords(const config::Machine& site) {
   try {
     announce::check_passwords(site);
     return {};
@@ -77,6 +96,23 @@ std::vector<Finding> check_ledger_key(const identity::Profile& profile) {
   } catch (const Error& error) {
     return {{Level::error, "ledger", error.what(), "install this gateway's whole profile"}};
   }
+}
+
+/// Routers keep sending a dead machine its share until they notice.
+std::vector<Finding> check_siblings(const config::Site& site) {
+  if (site.machines.size() == 1) return {};
+  std::vector<Finding> findings = {
+      {Level::ok, "site",
+       fmt::format("one of {} machines at {}, each for {:g} Gbit/s and {:.3g} Mpps", site.machines.size(),
+                   site.name, site.gbps_with(1), site.mpps_with(1))}};
+  for (const config::Neighbour& neighbour : site.neighbours) {
+    if (neighbour.bgp.bfd) continue;
+    findings.push_back({Level::warning, neighbour.name,
+                        fmt::format("without BFD, it sends packets to a dead machine for up to {} s",
+                                    neighbour.bgp.hold_time_s),
+                        "set bfd = true for this neighbour in mesh.toml, and turn BFD on at the router"});
+  }
+  return findings;
 }
 
 std::vector<Finding> check_machine(const Context& context) {
@@ -97,12 +133,20 @@ std::vector<Finding> check_machine(const Context& context) {
   if (self->role == config::Role::controller) add({check_installed("etcd", "etcd-server")});
   if (self->role == config::Role::site) {
     add({check_installed("bird", "bird2"), check_installed("nft", "nftables")});
-    add(check_passwords(*mesh.find_site(self->id)));
-    add(filter::check_site(mesh, *mesh.find_site(self->id), daemon_answers(context)));
+    const config::Machine& machine = *mesh.find_machine(self->id);
+    add(check_siblings(*mesh.find_site(machine.site)));
+    add(check_passwords(machine));
+    add(filter::check_site(mesh, machine, daemon_answers(context)));
   }
-  if (self->role == config::Role::gateway) {
-    add(check_ledger_key(profile));
-    for (const auto& service : mesh.services) add({check_service(profile, service)});
+  if (self->role != config::Role::gateway) return findings;
+  add(check_ledger_key(profile));
+  const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(self->id)->origin);
+  for (const auto& service : mesh.services) {
+    add({check_service(profile, service)});
+    for (const config::Application& application : origin.applications.at(service.name)) {
+      if (const auto* name = std::get_if<std::string>(&application.host))
+        add({check_name(mesh, service.name, *name)});
+    }
   }
   return findings;
 }

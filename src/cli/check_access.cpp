@@ -42,8 +42,8 @@ std::vector<Path> files_read_by(const identity::Profile& profile, const config::
   const auto add = [&](const std::optional<Path>& file) {
     if (file) files.push_back(profile.folder / *file);
   };
-  if (const config::Site* site = mesh.find_site(self.id)) {
-    for (const auto& neighbour : site->neighbours) add(neighbour.bgp.password_file);
+  if (const config::Machine* machine = mesh.find_machine(self.id)) {
+    for (const auto& neighbour : machine->neighbours) add(neighbour.bgp.password_file);
   }
   if (self.role == config::Role::gateway) {
     for (const auto& service : mesh.services) {

@@ -13,10 +13,12 @@ void add_daemon_commands(CLI::App& app, Context& context);
 void add_found_command(CLI::App& app, Context& context);
 void add_restart_command(CLI::App& app, Context& context);
 void add_status_command(CLI::App& app, Context& context);
+void add_attacks_command(CLI::App& app, Context& context);
 void add_rules_commands(CLI::App& app, Context& context);
 void add_check_command(CLI::App& app, Context& context);
 void add_filter_commands(CLI::App& app, Context& context);
 void add_steering_commands(CLI::App& app, Context& context);
+void add_standing_filter_command(CLI::App& steering, Context& context);
 void add_reference_commands(CLI::App& app);
 void add_ledger_commands(CLI::App& app, Context& context);
 

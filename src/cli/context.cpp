@@ -138,4 +138,12 @@ void print_table(const Table& rows) {
   }
 }
 
+void print_tables(const std::vector<Table>& tables) {
+  for (const Table& table : tables) {
+    if (table.empty()) continue;
+    fmt::print("\n");
+    print_table(table);
+  }
+}
+
 }  // namespace seawall::cli

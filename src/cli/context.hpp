@@ -44,5 +44,7 @@ using Table = std::vector<Row>;
 
 /// Prints aligned columns. The first row is the header.
 void print_table(const Table& rows);
+/// Those that are not empty, each after a blank line.
+void print_tables(const std::vector<Table>& tables);
 
 }  // namespace seawall::cli

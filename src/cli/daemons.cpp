@@ -5,7 +5,6 @@
 #include "cli/commands.hpp"
 #include "controller/controller.hpp"
 #include "gateway/gateway.hpp"
-#include "proxy/worker/worker.hpp"
 #include "site/site.hpp"
 
 namespace seawall::cli {
@@ -19,9 +18,9 @@ void add_daemon_commands(CLI::App& app, Context& context) {
     controller::run(context.directories, *force ? store::Force::yes : store::Force::no);
   });
   app.add_subcommand("gateway", "Run a gateway")->callback([&context] { gateway::run(context.directories); });
-  app.add_subcommand(gateway::kWorkerCommand, "Serve clients for the gateway that started this")
+  app.add_subcommand(gateway::kShardCommand, "Serve clients for the gateway that started this")
       ->group("")
-      ->callback(proxy::run_worker_process);
+      ->callback(gateway::run_shard);
   app.add_subcommand("site", "Run a scrubbing site")->callback([&context] {
     site::run(context.directories);
   });

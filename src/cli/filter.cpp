@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "cli/commands.hpp"
+#include "cli/machines.hpp"
 #include "filter/watch/capture.hpp"
 #include "filter/watch/pcapng.hpp"
 
@@ -15,13 +16,25 @@ namespace {
 using http::Json;
 
 void add_site_option(CLI::App& command, std::string& site) {
-  command.add_option("site", site, "The site to ask; without it, the one on this machine")->type_name("NAME");
+  command.add_option("site", site, "The site or machine to ask; without it, this machine")->type_name("NAME");
 }
 
 Json call_site(Context& context, const std::string& site, const std::string& method, const std::string& path,
                const http::Query& query, const Json& body = nullptr) {
   if (site.empty()) return context.call_local(method, path, query, body);
   return context.call(method, "/v1/nodes/" + site + path, query, body);
+}
+
+std::vector<std::string> machines_to_ask(Context& context, const std::string& site) {
+  return site.empty() ? std::vector{site} : live_machines_of(context, site);
+}
+
+std::vector<std::string> all_live_machines(Context& context) {
+  std::vector<std::string> names;
+  for (const Json& machine : machines_in(context.call("GET", "/v1/status"))) {
+    if (machine.at("up").get<bool>()) names.push_back(machine.at("name"));
+  }
+  return names;
 }
 
 struct CaptureOptions {
@@ -34,27 +47,38 @@ struct CaptureOptions {
   std::string source = "0.0.0.0/0";
 };
 
-Json fetch_frames(Context& context, const CaptureOptions& options) {
+/// The earliest of those that the site's machines capture side by side.
+std::vector<Json> fetch_frames(Context& context, const CaptureOptions& options) {
   const std::string id = std::to_string(secret_number());
-  call_site(context, options.site, "POST", "/v1/filter/capture", {},
-            {{"id", id},
-             {"packets", options.packets},
-             {"seconds", options.seconds},
-             {"bytes", options.bytes},
-             {"verdicts", options.verdicts},
-             {"source", options.source}});
-  while (true) {
-    std::this_thread::sleep_for(200ms);
-    Json result = call_site(context, options.site, "POST", "/v1/filter/capture/result", {}, {{"id", id}});
-    if (result.at("done").get<bool>()) return std::move(result.at("frames"));
+  const std::vector<std::string> machines = machines_to_ask(context, options.site);
+  for (const std::string& machine : machines) {
+    call_site(context, machine, "POST", "/v1/filter/capture", {},
+              {{"id", id},
+               {"packets", options.packets},
+               {"seconds", options.seconds},
+               {"bytes", options.bytes},
+               {"verdicts", options.verdicts},
+               {"source", options.source}});
   }
+  std::vector<Json> frames;
+  for (const std::string& machine : machines) {
+    Json result;
+    do {
+      std::this_thread::sleep_for(200ms);
+      result = call_site(context, machine, "POST", "/v1/filter/capture/result", {}, {{"id", id}});
+    } while (!result.at("done").get<bool>());
+    std::ranges::move(result.at("frames"), back_inserter(frames));
+  }
+  std::ranges::sort(frames, {}, [](const Json& frame) { return frame.at("unix_us").get<int64_t>(); });
+  frames.resize(std::min<size_t>(frames.size(), options.packets));
+  return frames;
 }
 
 void capture(Context& context, const CaptureOptions& options) {
   if (!is_directory(absolute(options.out).parent_path()) || is_directory(options.out)) {
     throw InputError("cannot write {}: name a file in a folder that exists", options.out.string());
   }
-  const Json frames = fetch_frames(context, options);
+  const std::vector<Json> frames = fetch_frames(context, options);
   filter::Pcapng file;
   std::map<std::string, size_t> by_verdict;
   for (const Json& frame : frames) {
@@ -101,34 +125,58 @@ void print_top(const Json& sources) {
   print_table(rows);
 }
 
+/// Adds one machine's list to those of others.
+void merge_top(std::vector<Json>& sources, const Json& more) {
+  for (const Json& top : more) {
+    const auto known = std::ranges::find_if(
+        sources, [&](const Json& other) { return other.at("source") == top.at("source"); });
+    if (known == sources.end()) {
+      sources.push_back(top);
+      continue;
+    }
+    for (const char* rate : {"packets_per_s", "bits_per_s"})
+      (*known)[rate] = known->at(rate).get<double>() + top.at(rate).get<double>();
+    const double weight = top.at("packets_per_s").get<double>() / known->at("packets_per_s").get<double>();
+    (*known)["dropped_share"] =
+        std::lerp(known->at("dropped_share").get<double>(), top.at("dropped_share").get<double>(), weight);
+  }
+  std::ranges::sort(sources, std::greater(),
+                    [](const Json& top) { return top.at("packets_per_s").get<double>(); });
+}
+
 void add_top_command(CLI::App& app, Context& context) {
   struct Options {
     std::string site;
     int count = 20;
     int length = 24;
+    bool all = false;
   };
   auto options = std::make_shared<Options>();
   CLI::App& command =
       *app.add_subcommand("top", "Show the sources that sent a site the most in the last 10 s");
   add_site_option(command, options->site);
+  command.add_flag("--all", options->all, "Add up every site")->excludes("site");
   command.add_option("-n,--count", options->count, "How many to show")->capture_default_str();
   command.add_option("--length", options->length, "The prefix length to group by")->capture_default_str();
   command.callback([&context, options] {
-    const Json sources =
-        call_site(context, options->site, "GET", "/v1/filter/top",
-                  {{"count", std::to_string(options->count)}, {"length", std::to_string(options->length)}});
+    std::vector<Json> sources;
+    for (const std::string& machine :
+         options->all ? all_live_machines(context) : machines_to_ask(context, options->site)) {
+      merge_top(sources, call_site(context, machine, "GET", "/v1/filter/top",
+                                   {{"count", std::to_string(options->count)},
+                                    {"length", std::to_string(options->length)}}));
+    }
+    sources.resize(std::min<size_t>(sources.size(), options->count));
     context.print(sources, [&] { print_top(sources); });
   });
 }
 
-/// Sums over the sites that are up.
+/// Sums over the machines that are up.
 void show_counts(Context& context) {
   std::map<std::string, uint64_t> packets;
   uint64_t others = 0;
-  const Json mesh = context.call("GET", "/v1/status");
-  for (const Json& site : mesh.at("sites")) {
-    if (!site.at("up").get<bool>()) continue;
-    const Json counts = call_site(context, site.at("name"), "GET", "/v1/filter/counts", {});
+  for (const std::string& machine : all_live_machines(context)) {
+    const Json counts = call_site(context, machine, "GET", "/v1/filter/counts", {});
     for (const auto& [rule, count] : counts.at("rules").items()) packets[rule] += count.get<uint64_t>();
     others += counts.at("other_rules").get<uint64_t>();
   }

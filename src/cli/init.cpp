@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/commands.hpp"
-#include "gateway/key_headers.hpp"
+#include "gateway/supervisor/key_headers.hpp"
 #include "identity/profile.hpp"
 #include "identity/provision.hpp"
 #include "ledger/keyring.hpp"
@@ -20,7 +20,9 @@ bool is_public(IpAddress address) {
 /// No search of answers finds every form of an address, so an application should have none worth finding.
 void check_applications_are_private(const config::Origin& origin) {
   for (const auto& [service, applications] : origin.applications) {
-    for (const auto& [address, port] : applications) {
+    for (const auto& [host, port] : applications) {
+      if (!std::holds_alternative<IpAddress>(host)) continue;
+      const auto& address = std::get<IpAddress>(host);
       if (!is_public(address) || std::ranges::count(origin.public_applications, address) > 0) continue;
       throw InputError(
           "the origin {0} has an application of {1} at the public address {2}. An answer could give it away, "

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/machines.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -40,12 +41,18 @@ http::Json restart(Context& context, const std::string& site) {
 
 void add_restart_command(CLI::App& app, Context& context) {
   CLI::App* command = app.add_subcommand("restart", "Restart or upgrade a site without changing its routes");
-  const CLI::Option* name = command->add_option("site")->description("The site's name")->required();
+  const CLI::Option* name = command->add_option("site")
+                                ->description("A site, whose machines restart in turn, or one machine")
+                                ->required();
   command->callback([&context, name] {
     const auto site = name->as<std::string>();
-    const auto version = restart(context, site).at("version").get<std::string>();
-    context.print({{"site", site}, {"version", version}},
-                  [&] { fmt::print("{} has restarted, with version {}\n", site, version); });
+    const std::vector<std::string> machines = live_machines_of(context, site);
+    std::string version;
+    for (const std::string& machine : machines) {
+      version = restart(context, machine).at("version");
+      if (!context.json) fmt::print("{} has restarted, with version {}\n", machine, version);
+    }
+    context.print({{"site", site}, {"version", version}, {"machines", machines}}, [] {});
   });
 }
 

@@ -3,7 +3,9 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "cli/clients.hpp"
 #include "cli/commands.hpp"
+#include "cli/machines.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -28,6 +30,7 @@ Row row_for(const Json& node, std::string state, Row details) {
   return details;
 }
 
+/// Of a site, or of one of its machines.
 Row describe_site(const Json& site) {
   double gbps = 0;
   double mpps = 0;
@@ -41,8 +44,12 @@ Row describe_site(const Json& site) {
   const auto sessions_that = [&](const char* flag) {
     return std::ranges::count_if(sessions, [&](const Json& session) { return session.value(flag, false); });
   };
-  const char* silence = field(site, "/rules/lease_s", 0.0) > 0 ? "withdrawn" : "no lease";
-  const char* service = field(site, "/filter/count_only", false) ? "count-only" : "announcing";
+  const char* silence = field(site, "/steering/drained", false)  ? "drained"
+                        : field(site, "/rules/lease_s", 0.0) > 0 ? "withdrawn"
+                                                                 : "no lease";
+  std::string service = field(site, "/filter/count_only", false) ? "count-only" : "announcing";
+  if (site.contains("machines"))
+    service += fmt::format(" ({} of {})", count(site, "/machines_in_service"), site.at("machines").size());
   return row_for(
       site, sessions_that("exporting") > 0 ? service : silence,
       {fmt::format("{}/{}", sessions_that("established"), sessions.size()),
@@ -63,7 +70,7 @@ Row describe_gateway(const Json& gateway, const Json& origin) {
 }
 
 std::vector<Json> nodes_of(const Json& mesh) {
-  std::vector<Json> nodes = mesh.at("sites");
+  std::vector<Json> nodes = machines_in(mesh);
   for (const Json& origin : mesh.at("origins"))
     std::ranges::copy(origin.at("gateways"), back_inserter(nodes));
   std::ranges::copy(mesh.at("controllers"), back_inserter(nodes));
@@ -117,9 +124,23 @@ Table describe_futile_retries(const Json& mesh) {
   return lines;
 }
 
+std::string condition_of(const Json& mesh, size_t unready) {
+  auto troubles = field(mesh, "/traffic/troubles", std::vector<std::string>());
+  if (std::ranges::any_of(mesh.at("controllers"), [&](const Json& controller) {
+        return controller.at("name") == mesh.at("leader") && field(controller, "/attacks/open", 0) > 0;
+      }))
+    troubles.emplace_back("see `seawall attacks`");
+  if (unready > 0) troubles.push_back(fmt::format("{} not ready", unready));
+  return troubles.empty() ? "calm" : fmt::to_string(fmt::join(troubles, "; "));
+}
+
 void print_mesh(const Json& mesh) {
   Table sites{{"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
-  for (const Json& site : mesh.at("sites")) sites.push_back(describe_site(site));
+  for (const Json& site : mesh.at("sites")) {
+    sites.push_back(describe_site(site));
+    for (const Json& machine : site.value("machines", Json::array()))
+      sites.emplace_back(describe_site(machine)).front().insert(0, "  ");
+  }
 
   Table gateways{{"GATEWAY", "STATE", "ORIGIN", "CLIENTS", "REQUESTS/S", "SHARE", "USABLE", "APPS UP",
                   "LEDGER", "VERSION"}};
@@ -127,7 +148,7 @@ void print_mesh(const Json& mesh) {
     for (const Json& gateway : origin.at("gateways")) gateways.push_back(describe_gateway(gateway, origin));
   }
 
-  std::string headline =
+  std::string rules =
       fmt::format("no controller leads, as far as {} can hear", mesh.value("seen_by", "this one"));
   Table controllers{{"CONTROLLER", "STATE", "VERSION"}};
   for (const Json& controller : mesh.at("controllers")) {
@@ -135,26 +156,23 @@ void print_mesh(const Json& mesh) {
     controllers.push_back(
         row_for(controller, leads ? "leading" : field<std::string>(controller, "/store/state", ""), {}));
     if (leads) {
-      headline = fmt::format("{} rules, version {} acknowledged", count(controller, "/rules/rules"),
-                             count(controller, "/rules/acknowledged"));
+      rules = fmt::format("{} rules, version {} acknowledged", count(controller, "/rules/rules"),
+                          count(controller, "/rules/acknowledged"));
     }
   }
 
-  fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), headline);
   Table obstacles;
   for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
+  fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), condition_of(mesh, obstacles.size()));
   for (const Json& node : nodes_of(mesh)) {
     if (!node.at("up").get<bool>()) continue;
     for (const std::string& trial : field(node, "/proxy/failed_trials", std::vector<std::string>()))
       obstacles.push_back({fmt::format("{}: {}", node.at("name").get<std::string>(), trial)});
   }
-  for (const auto& table :
-       {sites, gateways, controllers, describe_differences(mesh, "config", "CONFIG"),
-        describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_futile_retries(mesh), obstacles}) {
-    if (table.empty()) continue;
-    fmt::print("\n");
-    print_table(table);
-  }
+  print_tables({describe_services(field(mesh, "/traffic/services", Json::object()), "/S"), sites, gateways,
+                controllers, Table{Row{rules}}, describe_differences(mesh, "config", "CONFIG"),
+                describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_futile_retries(mesh),
+                obstacles});
 }
 
 Json wait_until_ready(Context& context, Duration limit) {
@@ -180,7 +198,8 @@ Json wait_until_ready(Context& context, Duration limit) {
 }  // namespace
 
 void add_status_command(CLI::App& app, Context& context) {
-  CLI::App* status = app.add_subcommand("status", "Show every site, gateway and controller");
+  CLI::App* status =
+      app.add_subcommand("status", "Show what clients get, and every site, gateway and controller");
   const CLI::Option* wait =
       status->add_option("--wait", "First wait, at most this long, until every node is ready")
           ->type_name("SECONDS")

@@ -23,10 +23,16 @@ std::string percent(const Json& share, int decimals = 0) {
 std::string summarise_links(const Json& site) {
   if (site.at("drained")) return "drained";
   std::vector<std::string> notes;
+  for (const Json& machine : site.at("machines")) {
+    const bool is_down = !machine.at("up").get<bool>() && site.at("machines").size() > 1;
+    if (machine.at("drained") || is_down)
+      notes.push_back(
+          fmt::format("{} {}", machine.at("name").get<std::string>(), is_down ? "DOWN" : "drained"));
+  }
   for (const Json& link : site.at("links")) {
-    const std::string lever = link.at("up") ? link.at("lever") : "DOWN";
-    if (lever == "announce" && !link.at("pinned")) continue;
-    notes.push_back(fmt::format("{} {}{}", link.at("neighbour").get<std::string>(), lever,
+    const std::string action = link.at("up") ? link.at("lever") : "DOWN";
+    if (action == "announce" && !link.at("pinned")) continue;
+    notes.push_back(fmt::format("{} {}{}", link.at("neighbour").get<std::string>(), action,
                                 link.at("pinned") ? " (pinned)" : ""));
   }
   return notes.empty() ? "plain" : fmt::to_string(fmt::join(notes, ", "));
@@ -50,6 +56,28 @@ void print_decision(const Json& decision) {
   print_table(changes);
 }
 
+void print_filters(const Json& sites) {
+  Table rows{{"FLOWSPEC TO", "ASKED TO", "EVIDENCE"}};
+  for (const Json& site : sites) {
+    for (const Json& link : site.at("links")) {
+      if (!link.contains("flowspec")) continue;
+      const Json& filter = link.at("flowspec");
+      std::string asked =
+          filter.at("drops_junk").get<bool>() ? "drop junk" : "do nothing: raise its flowspec_rules";
+      if (!filter.at("rest_gbps").is_null()) {
+        asked += fmt::format(", pass {} prefixes, police the rest at {:.3g} Gbit/s",
+                             filter.at("known_clients").get<int>(), filter.at("rest_gbps").get<double>());
+      }
+      rows.push_back(
+          {fmt::format("{}/{}", site.at("name").get<std::string>(), link.at("neighbour").get<std::string>()),
+           asked, filter.at("enforcement")});
+    }
+  }
+  if (rows.size() == 1) return;
+  fmt::print("\n");
+  print_table(rows);
+}
+
 void print_steering(const Json& steering, size_t decision_count) {
   fmt::print("mode {}, phase {}; about {} of requests are late because of full sites\n\n",
              steering.at("mode").get<std::string>(), steering.at("phase").get<std::string>(),
@@ -68,6 +96,7 @@ void print_steering(const Json& steering, size_t decision_count) {
                      forecast.contains(name) ? percent(forecast[name]) : "-", summarise_links(site)});
   }
   print_table(sites);
+  print_filters(steering.at("sites"));
   for (size_t back = 1; back <= std::min(decision_count, decisions.size()); ++back)
     print_decision(decisions[decisions.size() - back]);
 }
@@ -130,20 +159,21 @@ void add_plan_commands(CLI::App& steering, Context& context, const std::shared_p
 }
 
 void add_drain_commands(CLI::App& app, Context& context, const std::shared_ptr<Arguments>& given) {
-  CLI::App* drain = app.add_subcommand("drain", "Withdraw sites, if their load will fit elsewhere");
+  CLI::App* drain =
+      app.add_subcommand("drain", "Withdraw sites or single machines, if their load will fit elsewhere");
   drain->callback([&context, given] {
     order(context, "drain", {{"sites", given->names}, {"force", given->force}},
           fmt::format("draining {}: clients leave as routes settle, and are served until then",
                       fmt::join(given->names, ", ")));
   });
-  CLI::App* undrain =
-      app.add_subcommand("undrain", "Announce drained sites again, if the load that returns will fit");
+  CLI::App* undrain = app.add_subcommand(
+      "undrain", "Announce drained sites or machines again, if the load that returns will fit");
   undrain->callback([&context, given] {
     order(context, "undrain", {{"sites", given->names}, {"force", given->force}},
           fmt::format("undrained {}", fmt::join(given->names, ", ")));
   });
   for (CLI::App* command : {drain, undrain}) {
-    command->add_option("SITE", given->names)->required();
+    command->add_option("SITE", given->names, "A site, or a machine as MACHINE or SITE/MACHINE")->required();
     command->add_flag("--force", given->force, "Skip the check");
   }
 }
@@ -165,6 +195,7 @@ void add_steering_commands(CLI::App& app, Context& context) {
   add_mode_commands(*steering, context, given);
   add_pin_commands(*steering, context, given);
   add_plan_commands(*steering, context, given);
+  add_standing_filter_command(*steering, context);
   add_drain_commands(app, context, given);
 }
 

@@ -43,6 +43,7 @@ BgpSettings read_bgp_settings(TomlTable& neighbour) {
   neighbour.read("graceful_shutdown_s", settings.graceful_shutdown_s, 0, 30);
   settings.communities = read_communities(neighbour, "communities");
   settings.prepend_communities = read_communities(neighbour, "prepend_communities");
+  neighbour.read("flowspec_rules", settings.flowspec_rules, 0, 1000);
   return settings;
 }
 

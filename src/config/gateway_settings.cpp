@@ -111,8 +111,28 @@ KeySettings read_keys(TomlTable& table, const Service& service) {
   return keys;
 }
 
+ApplicationSettings read_passthrough(TomlTable table) {
+  ApplicationSettings settings;
+  for (const std::string& key : table.keys()) {
+    if (key != "max_connections" && key != "max_rps" && key != "proxy_protocol" && key != "idle_timeout_s") {
+      table.require(key).fail(
+          R"(does not apply with protocol = "tcp", which takes max_connections, max_rps, )"
+          "proxy_protocol and idle_timeout_s");
+    }
+  }
+  table.read("max_connections", settings.max_in_flight, 1, 10'000'000);
+  table.read("max_rps", settings.max_rps, 1, 10'000'000);
+  table.read("proxy_protocol", settings.proxy_protocol);
+  if (const auto idle = table.find("idle_timeout_s")) settings.idle_timeout_s = idle->number(1, 30 * 86'400);
+  return settings;
+}
+
 ApplicationSettings read_application(TomlTable table, const Service& service, size_t most_gateways) {
   ApplicationSettings settings;
+  for (const std::string& key : table.keys()) {
+    if (key == "max_connections" || key == "proxy_protocol" || key == "idle_timeout_s")
+      table.require(key).fail(R"(applies only to a service with protocol = "tcp")");
+  }
   table.read("max_in_flight", settings.max_in_flight, 1, 10'000'000);
   if (settings.max_in_flight > 0 && settings.max_in_flight < most_gateways) {
     table.require("max_in_flight")
@@ -165,8 +185,10 @@ GatewaySettings read_gateway_settings(TomlTable table, const std::vector<Service
     TomlTable services(*value);
     for (const Service& service : declared) {
       const auto section = services.find(service.name);
-      if (section)
-        settings.services[service.name] = read_application(TomlTable(*section), service, most_gateways);
+      if (!section) continue;
+      settings.services[service.name] = service.protocol == Protocol::tcp
+                                            ? read_passthrough(TomlTable(*section))
+                                            : read_application(TomlTable(*section), service, most_gateways);
     }
     services.finish();
   }

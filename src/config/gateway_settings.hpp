@@ -48,12 +48,15 @@ struct ApplicationSettings {
   std::string tls_name;     ///< The name on their certificates. Plain HTTP without it.
   std::optional<Path> tls_ca;
   KeySettings keys;
-  std::uint32_t max_in_flight = 0;  ///< At each origin, like the next. 0 is no limit of its own.
+  /// At each origin, like the next. 0 is no limit of its own. For passthrough, both count connections.
+  std::uint32_t max_in_flight = 0;
   std::uint32_t max_rps = 0;
   bool expect_continue = false;
   bool hiding = true;
   std::vector<IpAddress> hidden_addresses;  ///< Besides the gateway's, like the next.
   std::vector<Prefix> shown_addresses;
+  bool proxy_protocol = false;  ///< For passthrough, like the next.
+  std::optional<double> idle_timeout_s;
 };
 
 struct GatewaySettings {

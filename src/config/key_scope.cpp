@@ -4,10 +4,10 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <functional>
 #include <span>
 
 #include "base/error.hpp"
+#include "config/clients.hpp"
 
 namespace seawall::config {
 namespace {
@@ -18,25 +18,22 @@ KeyScope make_scope(std::string service, std::vector<std::string> account_fields
   return {std::move(service), std::move(account_fields), has_subject};
 }
 
-bool has_same_clients(const Service& one, const Service& other) {
-  return one.name == other.name || one.endpoint == other.endpoint;
+bool serves_any_of(const MeshConfig& mesh, const Clients& clients) {
+  return std::ranges::any_of(
+      mesh.services, [&](const Service& service) { return overlap(clients_of(mesh, service), clients); });
 }
 
-/// Whether `successor` is `service` with a new name and a new address at once.
+/// Whether `successor` has some of the clients of `service`, or is it with a new name and a new address at
+/// once.
 bool takes_over(const MeshConfig& earlier, const Service& service, const MeshConfig& next,
                 const Service& successor) {
-  if (std::ranges::any_of(next.services, std::bind_front(has_same_clients, service)) ||
-      std::ranges::any_of(earlier.services, std::bind_front(has_same_clients, successor)))
-    return false;
-  return std::ranges::any_of(earlier.origins, [&](const Origin& was) {
-    const Origin* is = next.find_origin(was.name);
-    if (is == nullptr || !was.applications.contains(service.name) ||
-        !is->applications.contains(successor.name))
-      return false;
-    const std::vector<Endpoint>& applications = was.applications.at(service.name);
-    return std::ranges::find_first_of(applications, is->applications.at(successor.name)) !=
-           applications.end();
-  });
+  Clients before = clients_of(earlier, service);
+  Clients after = clients_of(next, successor);
+  if (!share_an_application(earlier, service, next, successor)) return overlap(before, after);
+  before.unrelated_default = after.unrelated_default = "";
+  return overlap(before, after) ||
+         (share_a_host(before, after) && !serves_any_of(next, clients_of(earlier, service)) &&
+          !serves_any_of(earlier, clients_of(next, successor)));
 }
 
 bool share_a_gateway(const Origin& one, const Origin& other) {
@@ -105,6 +102,10 @@ KeySettings key_settings(const MeshConfig& mesh, const std::string& service) {
   return found == mesh.gateway.services.end() ? KeySettings() : found->second.keys;
 }
 
+bool uses_ledger(const MeshConfig& mesh, const Service& service) {
+  return service.protocol != Protocol::tcp && key_settings(mesh, service.name).ledger;
+}
+
 std::vector<std::string> key_fields_of(const KeySettings& keys) {
   std::vector<std::string> names = keys.key_fields;
   if (names.empty()) names.assign(kUsualKeyFields.begin(), kUsualKeyFields.end());
@@ -126,8 +127,10 @@ std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service)
 }
 
 std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const std::string& origin) {
-  std::string text = fmt::format("{} {} {}", service.endpoint.to_string(), origin,
-                                 key_settings(mesh, service.name).repeat_lost);
+  const Clients clients = clients_of(mesh, service);
+  std::string text =
+      fmt::format("{} {} {} {:?} {} {}", clients.endpoint, clients.hosts, clients.others_hosts,
+                  clients.unrelated_default, origin, key_settings(mesh, service.name).repeat_lost);
   for (const KeyScope& scope : key_scopes(mesh, service)) text += "\n" + to_string(scope);
   return stable_hash(text) | 1;
 }
@@ -136,8 +139,8 @@ void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
   check_origin_names(earlier, next);
   for (const Service& service : earlier.services) {
     for (const Service& successor : next.services) {
-      if (!has_same_clients(service, successor) && !takes_over(earlier, service, next, successor)) continue;
-      if (!key_settings(earlier, service.name).ledger || !key_settings(next, successor.name).ledger) continue;
+      if (!takes_over(earlier, service, next, successor)) continue;
+      if (!uses_ledger(earlier, service) || !uses_ledger(next, successor)) continue;
       check_key_fields(successor.name, key_settings(earlier, service.name),
                        key_settings(next, successor.name));
       const std::vector<KeyScope> before = key_scopes(earlier, service);

@@ -19,6 +19,7 @@ struct KeyScope {
 std::string to_string(const KeyScope& scope);
 
 KeySettings key_settings(const MeshConfig& mesh, const std::string& service);
+bool uses_ledger(const MeshConfig& mesh, const Service& service);
 
 /// The headers that may hold a key, in lower case and in order.
 std::vector<std::string> key_fields_of(const KeySettings& keys);

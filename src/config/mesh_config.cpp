@@ -21,11 +21,19 @@ std::string_view to_string(Role role) {
 const Member* MeshConfig::find_member(NodeId id) const {
   if (const Member* controller = find_by_id(controllers, id)) return controller;
   if (const Member* gateway = find_gateway(id)) return gateway;
-  return find_site(id);
+  return find_machine(id);
 }
 
-const Site* MeshConfig::find_site(NodeId id) const {
-  return find_by_id(sites, id);
+const Machine* MeshConfig::find_machine(NodeId id) const {
+  for (const Site& site : sites) {
+    if (const Machine* machine = find_by_id(site.machines, id)) return machine;
+  }
+  return nullptr;
+}
+
+const Site* MeshConfig::find_site(std::string_view site_name) const {
+  const auto found = std::ranges::find(sites, site_name, &Site::name);
+  return found == sites.end() ? nullptr : &*found;
 }
 
 const Gateway* MeshConfig::find_gateway(NodeId id) const {
@@ -38,6 +46,14 @@ const Gateway* MeshConfig::find_gateway(NodeId id) const {
 const Origin* MeshConfig::find_origin(std::string_view origin_name) const {
   const auto found = std::ranges::find(origins, origin_name, &Origin::name);
   return found == origins.end() ? nullptr : &*found;
+}
+
+std::vector<const Machine*> MeshConfig::machines() const {
+  std::vector<const Machine*> all;
+  for (const Site& site : sites) {
+    for (const Machine& machine : site.machines) all.push_back(&machine);
+  }
+  return all;
 }
 
 std::vector<const Gateway*> MeshConfig::gateways() const {
@@ -62,8 +78,7 @@ std::vector<const Gateway*> MeshConfig::gateway_slots() const {
 
 std::vector<const Member*> MeshConfig::members() const {
   std::vector<const Member*> all;
-  all.reserve(sites.size());
-  for (const Site& site : sites) all.push_back(&site);
+  for (const Machine* machine : machines()) all.push_back(machine);
   for (const Gateway* gateway : gateways()) all.push_back(gateway);
   for (const Controller& controller : controllers) all.push_back(&controller);
   return all;

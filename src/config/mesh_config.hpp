@@ -1,10 +1,13 @@
 // The operator's description of the whole mesh. Every node holds the same one, as mesh.toml.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <map>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/address.hpp"
@@ -12,6 +15,7 @@
 #include "base/location.hpp"
 #include "base/random.hpp"
 #include "base/tagged.hpp"
+#include "config/attack_settings.hpp"
 #include "config/bgp_settings.hpp"
 #include "config/filter_settings.hpp"
 #include "config/gateway_settings.hpp"
@@ -37,7 +41,10 @@ constexpr NodeId node_id(std::string_view name) {
 
 using Asn = std::uint32_t;
 
-/// What sites, gateways and controllers have in common.
+/// As many as a SYN cookie can tell apart.
+constexpr size_t kMaxGateways = 32;
+
+/// What sites' machines, gateways and controllers have in common.
 struct Member {
   std::string name;
   NodeId id;
@@ -52,15 +59,30 @@ struct ServiceTls {
   std::optional<Path> client_ca;
 };
 
+/// With `tcp`, connections are passed through unopened.
+enum class Protocol : std::uint8_t { http, tcp };
+
 struct Service {
   std::string name;
-  Endpoint endpoint;              ///< The public address and port.
+  Endpoint endpoint;              ///< The public address and port. HTTP services may share one.
   std::optional<ServiceTls> tls;  ///< Plain HTTP without it.
+  Protocol protocol = Protocol::http;
+  /// The names that choose it at its endpoint, in lower case, where "*." stands for one label. With none, it
+  /// gets whatever no other service there has named.
+  std::vector<std::string> hosts;
+};
+
+/// A server behind a service.
+struct Application {
+  std::variant<IpAddress, std::string> host;  ///< Gateways resolve a name.
+  std::uint16_t port = 0;
+
+  bool operator==(const Application&) const = default;
 };
 
 enum class Relation : std::uint8_t { transit, peer };
 
-/// One BGP session of a site.
+/// A BGP neighbour of a site, and one machine's session with it.
 struct Neighbour {
   std::string name;
   Asn asn = 0;
@@ -72,10 +94,26 @@ struct Neighbour {
   BgpSettings bgp;
 };
 
-struct Site : Member {
-  double capacity_gbps = 0;
+/// One host of a site, which runs the daemon with Role::site. A site's only machine has the site's name.
+struct Machine : Member {
+  std::string site;
+  std::vector<Neighbour> neighbours;  ///< The site's, in their order, with this machine's addresses.
+};
+
+/// One set of announcements. Its routers spread what arrives evenly over the machines that announce.
+struct Site {
+  std::string name;
+  Location location;
+  double capacity_gbps = 0;  ///< With all its machines at work, as is the next.
   double capacity_mpps = 0;
-  std::vector<Neighbour> neighbours;
+  double machine_gbps = std::numeric_limits<double>::infinity();  ///< What each machine can take.
+  double machine_mpps = std::numeric_limits<double>::infinity();
+  std::vector<Neighbour> neighbours;  ///< Their addresses and interfaces are for each machine to say.
+  std::vector<Machine> machines;
+
+  /// Its capacity while this many of its machines announce, which must be at least one.
+  [[nodiscard]] double gbps_with(size_t live) const { return std::min(capacity_gbps, machine_gbps * live); }
+  [[nodiscard]] double mpps_with(size_t live) const { return std::min(capacity_mpps, machine_mpps * live); }
 };
 
 struct Gateway : Member {
@@ -86,7 +124,7 @@ struct Origin {
   std::string name;
   Location location;
   std::uint32_t cap_rps = 0;
-  std::map<std::string, std::vector<Endpoint>> applications;  ///< By service name.
+  std::map<std::string, std::vector<Application>> applications;  ///< By service name.
   std::vector<Gateway> gateways;
   std::vector<IpAddress> public_applications;  ///< `seawall init` takes no other public address for one.
 };
@@ -124,16 +162,19 @@ struct MeshConfig {
   GatewaySettings gateway;
   LedgerSettings ledger;
   RulesSettings rules;
+  AttackSettings attacks;
   /// Not in the file: gateway_slots() as `seawall init` last recorded it.
   std::vector<std::string> recorded_slots;
 
   /// Each returns null for a name or id that the mesh does not have.
   [[nodiscard]] const Member* find_member(NodeId id) const;
-  [[nodiscard]] const Site* find_site(NodeId id) const;
+  [[nodiscard]] const Machine* find_machine(NodeId id) const;
+  [[nodiscard]] const Site* find_site(std::string_view site_name) const;
   [[nodiscard]] const Gateway* find_gateway(NodeId id) const;
   [[nodiscard]] const Origin* find_origin(std::string_view origin_name) const;
 
   /// In the order of the file.
+  [[nodiscard]] std::vector<const Machine*> machines() const;
   [[nodiscard]] std::vector<const Gateway*> gateways() const;
   [[nodiscard]] std::vector<const Member*> members() const;
   /// The gateways by their number in SYN cookies, with null for a free one. Each keeps the slot that is

@@ -8,13 +8,16 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "config/services.hpp"
 #include "filter/core/layout.hpp"
 
 namespace seawall::config {
 namespace {
 
 constexpr size_t kMaxNameLength = 40;
-constexpr size_t kMaxSites = 1000;
+constexpr size_t kMaxServices = 64;
+constexpr size_t kMaxMachines = 1000;
+constexpr size_t kMaxMachinesOfSite = 64;
 constexpr size_t kMaxControllers = 7;
 
 /// Names end up in file names, certificates, URLs and BIRD's config, so they are kept plain.
@@ -74,7 +77,7 @@ class MeshParser {
     mesh_.asn = root.require("asn").integer(1, kMaxAsn);
     for (const TomlValue& value : root.require("prefixes").list())
       mesh_.prefixes.push_back(read_prefix(value));
-    mesh_.services = read_tables(root, "service", std::bind_front(&MeshParser::read_service, this));
+    read_tables(root, "service", std::bind_front(&MeshParser::read_service, this));
     mesh_.sites = read_tables(root, "site", std::bind_front(&MeshParser::read_site, this));
     mesh_.origins = read_tables(root, "origin", std::bind_front(&MeshParser::read_origin, this));
     mesh_.controllers = read_tables(root, "controller", [this](TomlTable& table) {
@@ -82,12 +85,13 @@ class MeshParser {
       controller.location = read_location(table);
       return controller;
     });
-    if (mesh_.sites.size() > kMaxSites) root.require("site").fail(fmt::format("is limited to {}", kMaxSites));
+    if (mesh_.machines().size() > kMaxMachines)
+      root.require("site").fail(fmt::format("is limited to {} machines in all", kMaxMachines));
     if (mesh_.controllers.size() > kMaxControllers) {
       root.require("controller").fail(fmt::format("is limited to {}", kMaxControllers));
     }
-    if (mesh_.gateways().size() > filter::kGatewaySlots) {
-      root.require("origin").fail(fmt::format("is limited to {} gateways in all", filter::kGatewaySlots));
+    if (mesh_.gateways().size() > kMaxGateways) {
+      root.require("origin").fail(fmt::format("is limited to {} gateways in all", kMaxGateways));
     }
     read_users(root);
     if (const auto ports = root.find("ports")) read_ports(TomlTable(*ports));
@@ -126,6 +130,7 @@ class MeshParser {
     if (const auto section = root.find("filter")) mesh_.filter = read_filter_settings(TomlTable(*section));
     if (const auto section = root.find("ledger")) mesh_.ledger = read_ledger_settings(TomlTable(*section));
     if (const auto section = root.find("rules")) mesh_.rules = read_rules_settings(TomlTable(*section));
+    if (const auto section = root.find("attacks")) mesh_.attacks = read_attack_settings(TomlTable(*section));
   }
 
   static Prefix read_prefix(const TomlValue& value) {
@@ -146,16 +151,9 @@ class MeshParser {
     service.endpoint = {address.address(), 443};
     table.read("port", service.endpoint.port, 1, 65535);
     if (!is_announced(service.endpoint.address)) address.fail("must lie within one of the prefixes");
-    if (!service_endpoints_.insert(service.endpoint).second)
-      address.fail("and port belong to another service");
-
-    const auto client_ca = table.find("client_ca");
-    const bool has_key = table.find("key").has_value();
-    if (table.find("certificate") || has_key || client_ca) {
-      service.tls = {folder_ / table.require("certificate").text(), folder_ / table.require("key").text()};
-      if (client_ca) service.tls->client_ca = folder_ / client_ca->text();
-    }
-    return service;
+    if (mesh_.services.size() == kMaxServices) table.fail(fmt::format("is limited to {}", kMaxServices));
+    read_front(table, service, mesh_.services, folder_);
+    return mesh_.services.emplace_back(std::move(service));
   }
 
   /// Nodes and users share one space of names, because each gets a folder and a certificate.
@@ -181,15 +179,47 @@ class MeshParser {
     return member;
   }
 
+  /// A site's table that has an address describes one machine itself. Any others have tables of their own.
   Site read_site(TomlTable& table) {
-    Site site{read_member(table, Role::site)};
-    site.location = read_location(table);
+    Site site{.name = read_name(table.require("name")), .location = read_location(table)};
     site.capacity_gbps = table.require("capacity_gbps").number(1e-9, 1e6);
-    site.capacity_mpps = site.capacity_gbps * 1000 / (84 * 8);  // line rate in the smallest frames
-    table.read("capacity_mpps", site.capacity_mpps, 1e-9, 1e6);
-    site.neighbours =
-        read_tables(table, "neighbour", [&](TomlTable& entry) { return read_neighbour(entry, site); });
+    const bool has_machine_tables = table.find("machine").has_value();
+    const bool is_machine = table.find("address") || !has_machine_tables;
+    if (is_machine) {
+      site.machines.push_back({read_member(table, Role::site), site.name});
+    } else {
+      claim_name(table.require("name"));
+    }
+    site.neighbours = read_tables(table, "neighbour", [&](TomlTable& entry) {
+      Neighbour neighbour = read_neighbour(entry, site);
+      if (is_machine) site.machines[0].neighbours.push_back(read_session(entry, neighbour));
+      if (const auto address = entry.find("local_address"); address && !is_machine)
+        address->fail("differs for each machine, so it belongs in the `sessions` of each [[site.machine]]");
+      return neighbour;
+    });
+    if (has_machine_tables) {
+      read_tables(table, "machine",
+                  [&](TomlTable& entry) { return site.machines.emplace_back(read_machine(entry, site)); });
+      if (site.machines.size() > kMaxMachinesOfSite)
+        table.require("machine").fail(fmt::format("is limited to {} at one site", kMaxMachinesOfSite));
+    }
+    for (Machine& machine : site.machines) machine.location = site.location;
+    read_capacities(table, site);
     return site;
+  }
+
+  static void read_capacities(TomlTable& table, Site& site) {
+    const auto line_rate_mpps = [](double gbps) { return gbps * 1000 / (84 * 8); };  // the smallest frames
+    const auto count = static_cast<double>(site.machines.size());
+    site.machine_gbps = site.capacity_gbps / count;
+    table.read("machine_gbps", site.machine_gbps, 1e-9, 1e6);
+    site.capacity_mpps = line_rate_mpps(site.capacity_gbps);
+    site.machine_mpps = line_rate_mpps(site.machine_gbps);
+    table.read("capacity_mpps", site.capacity_mpps, 1e-9, 1e6);
+    if (table.find("capacity_mpps")) site.machine_mpps = site.capacity_mpps / count;
+    table.read("machine_mpps", site.machine_mpps, 1e-9, 1e6);
+    site.capacity_gbps = site.gbps_with(site.machines.size());
+    site.capacity_mpps = site.mpps_with(site.machines.size());
   }
 
   Neighbour read_neighbour(TomlTable& table, const Site& site) const {
@@ -198,11 +228,8 @@ class MeshParser {
     neighbour.bgp = read_bgp_settings(table);
     if (neighbour.asn == neighbour.bgp.local_asn.value_or(mesh_.asn))
       table.require("asn").fail("must not be the mesh's own: sessions are eBGP");
-    neighbour.address = read_session_address(table.require("address"));
-    neighbour.local_address = read_session_address(table.require("local_address"));
-    if (neighbour.local_address.is_v4() != neighbour.address.is_v4())
-      table.require("local_address").fail("must be of the same family as address");
-    neighbour.interface = read_name(table.require("interface"), "-_.");
+    if (const auto address = table.find("address")) neighbour.address = read_session_address(*address);
+    if (const auto interface = table.find("interface")) neighbour.interface = read_name(*interface, "-_.");
     if (neighbour.bgp.route_server) neighbour.relation = Relation::peer;
     if (const auto relation = table.find("relation")) {
       neighbour.relation = static_cast<Relation>(relation->one_of({"transit", "peer"}));
@@ -212,6 +239,38 @@ class MeshParser {
     return neighbour;
   }
 
+  /// One machine's session, which may take its far address and its interface from the site's `neighbour`.
+  static Neighbour read_session(TomlTable& table, Neighbour neighbour) {
+    if (table.find("address") || neighbour.address == IpAddress())
+      neighbour.address = read_session_address(table.require("address"));
+    neighbour.local_address = read_session_address(table.require("local_address"));
+    if (neighbour.local_address.is_v4() != neighbour.address.is_v4())
+      table.require("local_address").fail("must be of the same family as address");
+    if (table.find("interface") || neighbour.interface.empty())
+      neighbour.interface = read_name(table.require("interface"), "-_.");
+    return neighbour;
+  }
+
+  Machine read_machine(TomlTable& table, const Site& site) {
+    Machine machine{read_member(table, Role::site), site.name};
+    TomlTable sessions(table.require("sessions"));
+    for (size_t link = 0; link < site.neighbours.size(); ++link) {
+      TomlTable session(sessions.require(site.neighbours[link].name));
+      const Neighbour& own = machine.neighbours.emplace_back(read_session(session, site.neighbours[link]));
+      session.finish();
+      for (const Machine& other : site.machines) {
+        if (other.neighbours[link].local_address == own.local_address)
+          session.require("local_address").fail(fmt::format("belongs to {} already", other.name));
+      }
+    }
+    sessions.finish();
+    // It is the BGP identifier too, and a router refuses a second session with the same one.
+    const auto twin = std::ranges::find(site.machines, machine.address, &Machine::address);
+    if (twin != site.machines.end())
+      table.require("address").fail(fmt::format("belongs to {} already", twin->name));
+    return machine;
+  }
+
   Origin read_origin(TomlTable& table) {
     Origin origin{.name = read_name(table.require("name")), .location = read_location(table)};
     origin.cap_rps = table.require("cap_rps").integer(1, 100'000'000);
@@ -219,7 +278,7 @@ class MeshParser {
     for (const Service& service : mesh_.services) {
       const TomlValue pool = applications.require(service.name);
       for (const TomlValue& server : pool.list())
-        origin.applications[service.name].push_back(server.endpoint());
+        origin.applications[service.name].push_back(read_application_address(server));
       if (pool.list().empty()) pool.fail("needs at least one address and port");
     }
     applications.finish();
@@ -258,7 +317,6 @@ class MeshParser {
   MeshConfig mesh_;
   std::map<NodeId, std::string> names_;
   std::set<IpAddress> listeners_;
-  std::set<Endpoint> service_endpoints_;
   std::optional<bool> backhaul_is_v4_;
 };
 

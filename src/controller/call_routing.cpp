@@ -30,8 +30,8 @@ http::Response expand(http::Response response) {
 }
 
 bool is_answered_here(std::string_view path) {
-  return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/node" || path == "/v1/reload" ||
-         path == store::kFoundingPath;
+  return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/history" || path == "/v1/node" ||
+         path == "/v1/reload" || path == store::kFoundingPath;
 }
 
 }  // namespace

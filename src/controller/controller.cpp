@@ -17,13 +17,14 @@ void run(const node::Directories& directories, store::Force force) {
   node::Node node(config::Role::controller, directories);
   const HeapTrimmer heap_trimmer(node.loop());
   store::EtcdStore store(node, force);
-  const StatusBoard status_board(node, store);
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
   ledger::ControllerEnd ledger(node, store);
   admission::add_notary(node);
   const rollout::ControllerEnd rules(node, store);
   steering::ControllerEnd steering(node, store,
                                    std::bind_front(&rollout::ControllerEnd::refuse_export, &rules));
+  attacks::ControllerEnd attacks(node, store, [&] { return steering.scheduler(); });
+  const StatusBoard status_board(node, store, attacks);
   serve_dashboard(node.api());
   route_calls(node, store);
   node.notify_ready();

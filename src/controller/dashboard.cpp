@@ -4,6 +4,8 @@ namespace seawall::embedded {
 std::string_view dashboard_index_html();
 std::string_view dashboard_style_css();
 std::string_view dashboard_main_js();
+std::string_view dashboard_attacks_js();
+std::string_view dashboard_clients_js();
 std::string_view dashboard_map_js();
 std::string_view dashboard_panels_js();
 std::string_view dashboard_draw_js();
@@ -20,6 +22,8 @@ void serve_dashboard(http::Router& router) {
   serve("/", "text/html", embedded::dashboard_index_html());
   serve("/style.css", "text/css", embedded::dashboard_style_css());
   serve("/main.js", "text/javascript", embedded::dashboard_main_js());
+  serve("/attacks.js", "text/javascript", embedded::dashboard_attacks_js());
+  serve("/clients.js", "text/javascript", embedded::dashboard_clients_js());
   serve("/map.js", "text/javascript", embedded::dashboard_map_js());
   serve("/panels.js", "text/javascript", embedded::dashboard_panels_js());
   serve("/draw.js", "text/javascript", embedded::dashboard_draw_js());

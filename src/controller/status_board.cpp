@@ -1,5 +1,6 @@
 #include "controller/status_board.hpp"
 
+#include "controller/site_status.hpp"
 #include "filter/verdict.hpp"
 
 namespace seawall::controller {
@@ -12,7 +13,8 @@ constexpr int kMaxReportDepth = 8;
 
 }  // namespace
 
-StatusBoard::StatusBoard(node::Node& node, const store::Store& store) : node_(node), store_(store) {
+StatusBoard::StatusBoard(node::Node& node, const store::Store& store, attacks::ControllerEnd& attacks)
+    : node_(node), store_(store), attacks_(attacks) {
   node.mesh().on_receive(mesh::Topic::status, std::bind_front(&StatusBoard::receive, this));
   node.api().add_json("GET", "/v1/status", [this](const http::Request&) { return describe_mesh(); });
   node.add_metrics([this](node::Metrics& metrics) {
@@ -27,7 +29,9 @@ void StatusBoard::receive(const mesh::Peer& from, ByteView payload) {
   if (payload.size() > kMaxReportBytes) return;
   const auto is_shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxReportDepth; };
   Json status = Json::parse(as_text(payload), is_shallow, false);
-  if (status.is_object()) reports_[from.id] = {std::move(status), Clock::now()};
+  if (!status.is_object()) return;
+  attacks_.on_status(from.id, from.role, status);
+  reports_[from.id] = {std::move(status), Clock::now()};
 }
 
 bool StatusBoard::is_up(config::NodeId id) const {
@@ -54,11 +58,13 @@ Json StatusBoard::describe_mesh() const {
   const config::Member* leader = store_.leader() ? config.find_member(*store_.leader()) : nullptr;
   Json mesh{{"name", config.name},
             {"seen_by", node_.self().name},
-            {"leader", leader == nullptr ? Json() : Json(leader->name)}};
+            {"leader", leader == nullptr ? Json() : Json(leader->name)},
+            {"traffic", attacks_.traffic()}};
   for (const config::Site& site : config.sites) {
-    Json& entry = mesh["sites"].emplace_back(describe(site));
-    entry["capacity_gbps"] = site.capacity_gbps;
-    entry["capacity_mpps"] = site.capacity_mpps;
+    std::vector<Json> machines;
+    machines.reserve(site.machines.size());
+    for (const config::Machine& machine : site.machines) machines.push_back(describe(machine));
+    mesh["sites"].push_back(describe_site(site, std::move(machines)));
   }
   for (const config::Origin& origin : config.origins) {
     Json& entry = mesh["origins"].emplace_back(Json{{"name", origin.name}, {"cap_rps", origin.cap_rps}});

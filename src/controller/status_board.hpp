@@ -1,6 +1,7 @@
 // Keeps what each node last said of itself, and serves it as GET /v1/status. It works without a quorum.
 #pragma once
 
+#include "attacks/controller_end.hpp"
 #include "node/node.hpp"
 #include "store/store.hpp"
 
@@ -8,7 +9,7 @@ namespace seawall::controller {
 
 class StatusBoard {
  public:
-  StatusBoard(node::Node& node, const store::Store& store);
+  StatusBoard(node::Node& node, const store::Store& store, attacks::ControllerEnd& attacks);
 
  private:
   struct Report {
@@ -23,6 +24,7 @@ class StatusBoard {
 
   node::Node& node_;
   const store::Store& store_;
+  attacks::ControllerEnd& attacks_;
   std::map<config::NodeId, Report> reports_;
 };
 

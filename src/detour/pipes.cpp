@@ -75,14 +75,14 @@ void Pipe::receive(wire::Frame& frame) {
   pipes_.pipes_.erase(id_);
 }
 
-std::unique_ptr<Pipe> Pipes::open(std::uint32_t gateway, wire::Opening opening) {
-  auto pipe = std::make_unique<Pipe>(*this, Link{.gateway = gateway}, next_id_++);
+std::unique_ptr<Pipe> Pipes::open(std::uint64_t host, wire::Opening opening) {
+  auto pipe = std::make_unique<Pipe>(*this, Link{.peer = host}, next_id_++);
   *pipe->next_frame().mutable_opening() = std::move(opening);
   return pipe;
 }
 
 void Pipes::receive(const wire::Parcel& parcel, const OnGuest& on_guest) {
-  const Link link{parcel.gateway(), parcel.for_host() ? parcel.home_worker() : 0, parcel.for_host()};
+  const Link link{parcel.peer(), parcel.for_host()};
   wire::Frames frames;
   if (parcel.broken() || !frames.ParseFromString(parcel.frames())) return break_link(link);
   for (wire::Frame& frame : *frames.mutable_frames()) {
@@ -123,8 +123,7 @@ void Pipes::tell(const Pipe& pipe) {
 
 void Pipes::seal(const Link& link, Outbox& outbox) {
   wire::Parcel& parcel = parcels_.emplace_back();
-  parcel.set_gateway(link.gateway);
-  parcel.set_home_worker(link.home_worker);
+  parcel.set_peer(link.peer);
   parcel.set_for_host(!link.is_host);
   parcel.set_frames(outbox.frames.SerializeAsString());
   outbox = {};

@@ -1,4 +1,4 @@
-// One worker's byte pipes to workers at other gateways. A pipe carries one request and its answer. Its reader
+// One shard's byte pipes to shards at other gateways. A pipe carries one request and its answer. Its reader
 // gets a prefix of what was written, and is told whether that was all. Nothing is ever sent twice.
 #pragma once
 
@@ -17,11 +17,10 @@ namespace seawall::detour {
 /// How far a writer may run ahead of its reader.
 constexpr size_t kWindowBytes = size_t{256} << 10;
 
-/// The other end of a worker's pipes, as a Parcel names it.
+/// The other end of a shard's pipes, as a Parcel names it.
 struct Link {
-  std::uint32_t gateway = 0;
-  std::uint32_t home_worker = 0;  ///< At the home this is left to the Router.
-  bool is_host = false;           ///< This end.
+  std::uint64_t peer = 0;
+  bool is_host = false;  ///< This end.
 
   auto operator<=>(const Link&) const = default;
 };
@@ -81,10 +80,10 @@ class Pipes {
  public:
   using OnGuest = std::function<void(std::unique_ptr<Pipe>, const wire::Opening&)>;
 
-  /// `first_id` must be random, so that an answer to a worker that has died fits no pipe of its successor.
+  /// `first_id` must be random, so that an answer to a shard that has died fits no pipe of its successor.
   explicit Pipes(std::uint64_t first_id) : next_id_(first_id) {}
 
-  std::unique_ptr<Pipe> open(std::uint32_t gateway, wire::Opening opening);
+  std::unique_ptr<Pipe> open(std::uint64_t host, wire::Opening opening);
   void receive(const wire::Parcel& parcel, const OnGuest& on_guest);
   /// All that has been said since the last call, in the order in which it must be sent.
   std::vector<wire::Parcel> take_parcels();

@@ -6,16 +6,17 @@ namespace {
 /// After the second of silence that makes a peer unreachable. A broken path has its relay by then, and a
 /// client still hears within 2 s.
 constexpr Duration kPatience = 500ms;
+/// The same in all, for one shard that acknowledges nothing.
+constexpr Duration kPatienceWithAShard = 1s + kPatience;
 
 /// More than a round trip's worth at the mesh's top speed.
 constexpr size_t kCongestedBytes = size_t{16} << 20;
 /// A backlog must never end the session, which also carries claims.
 constexpr size_t kMostBacklogBytes = size_t{128} << 20;
 
-wire::Parcel notice_of_break(const Link& link, bool for_host) {
+wire::Parcel notice_of_break(std::uint64_t peer, bool for_host) {
   wire::Parcel parcel;
-  parcel.set_gateway(link.gateway);
-  parcel.set_home_worker(link.home_worker);
+  parcel.set_peer(peer);
   parcel.set_for_host(for_host);
   parcel.set_broken(true);
   return parcel;
@@ -23,63 +24,73 @@ wire::Parcel notice_of_break(const Link& link, bool for_host) {
 
 }  // namespace
 
-Router::Router(mesh::Mesh& mesh, Handlers handlers) : mesh_(mesh), handlers_(std::move(handlers)) {
+using mesh::Address;
+
+Router::Router(mesh::Mesh& mesh, size_t spread, std::function<void(const wire::Parcel&)> deliver)
+    : mesh_(mesh), spread_(spread), deliver_(std::move(deliver)) {
   mesh.on_receive(mesh::Topic::detours, std::bind_front(&Router::receive, this));
-  mesh.on_session([this](const mesh::Peer& peer) {
+  mesh.on_lane([this](const mesh::Peer& peer) {
     for (auto& [link, route] : routes_) {
-      if (link.gateway == peer.id.value) break_here(link, route);
+      if (link.peer == peer.address().number()) break_here(link, route);
     }
   });
 }
 
-size_t Router::backlog(const Link& link) const {
-  return mesh_.backlog_bytes({link.gateway}, mesh::Topic::detours);
+size_t Router::backlog(std::uint64_t peer) const {
+  return mesh_.backlog_bytes(Address::from_number(peer), mesh::Topic::detours);
 }
 
-void Router::send(WorkerId from, wire::Parcel parcel) {
-  if (parcel.for_host()) parcel.set_home_worker(from);
-  const Link link{parcel.gateway(), parcel.home_worker(), !parcel.for_host()};
-  if (link.is_host && !routes_.contains(link)) return;  // its home has died
-  Route& route = routes_.try_emplace(link, Route{from}).first->second;
+void Router::send(wire::Parcel parcel) {
+  const Link link{parcel.peer(), !parcel.for_host()};
+  Route& route = routes_[link];
   route.may_have_pipes = true;
-  if (backlog(link) > kMostBacklogBytes) {
+  if (backlog(link.peer) > kMostBacklogBytes) {
     break_here(link, route);
     return break_there(link);
   }
-  parcel.clear_gateway();
+  parcel.clear_peer();
   counters_.sent_bytes += parcel.frames().size();
-  mesh_.send_message({link.gateway}, mesh::Topic::detours, as_bytes(parcel.SerializeAsString()));
+  note_progress(link.peer);
+  mesh_.send_message(Address::from_number(link.peer), mesh::Topic::detours,
+                     as_bytes(parcel.SerializeAsString()));
+  progress_[link.peer].backlog = backlog(link.peer);
+}
+
+void Router::note_progress(std::uint64_t peer) {
+  Progress& progress = progress_[peer];
+  const size_t left = backlog(peer);
+  if (left < progress.backlog || left == 0) progress = {};
+  progress.backlog = left;
+}
+
+Duration Router::stuck_for(std::uint64_t peer) const {
+  const auto found = progress_.find(peer);
+  return found == progress_.end() || backlog(peer) < found->second.backlog ? Duration()
+                                                                           : found->second.stuck_for;
 }
 
 void Router::receive(const mesh::Peer& from, ByteView payload) {
   auto parcel = mesh::decode<wire::Parcel>(payload);
   if (from.role != config::Role::gateway || !parcel) return;
-  parcel->set_gateway(from.id.value);
+  parcel->set_peer(from.address().number());
   counters_.received_bytes += parcel->frames().size();
-  const Link link{from.id.value, parcel->home_worker(), parcel->for_host()};
-  auto route = routes_.find(link);
-  if (route == routes_.end()) {
-    if (parcel->broken()) return;
-    const auto worker = link.is_host ? handlers_.choose_host() : std::nullopt;
-    if (!worker) return break_there(link);
-    route = routes_.emplace(link, Route{*worker}).first;
-  }
-  const WorkerId worker = route->second.worker;
-  route->second.may_have_pipes = true;
-  if (parcel->broken() && link.is_host) routes_.erase(route);
-  handlers_.deliver(worker, std::move(*parcel));
-}
-
-void Router::on_death(WorkerId worker) {
-  std::erase_if(routes_, [&](const auto& entry) {
-    if (entry.second.worker == worker) break_there(entry.first);
-    return entry.second.worker == worker;
-  });
+  routes_[{parcel->peer(), parcel->for_host()}].may_have_pipes = true;
+  deliver_(*parcel);
 }
 
 void Router::tick(Instant now) {
+  for (auto& [peer, progress] : progress_) {
+    note_progress(peer);
+    if (progress.backlog == 0) continue;
+    if (!progress.stuck_since) progress.stuck_since = now;
+    progress.stuck_for = now - *progress.stuck_since;
+  }
   for (auto& [link, route] : routes_) {
-    const mesh::Peer* peer = mesh_.find_peer({link.gateway});
+    if (route.may_have_pipes && stuck_for(link.peer) >= kPatienceWithAShard) {
+      break_here(link, route);
+      break_there(link);
+    }
+    const mesh::Peer* peer = mesh_.find_lane(Address::from_number(link.peer));
     if (peer != nullptr && peer->reachable) {
       route.unreachable_since.reset();
     } else if (!route.unreachable_since) {
@@ -91,25 +102,32 @@ void Router::tick(Instant now) {
 }
 
 void Router::break_here(const Link& link, Route& route) {
-  if (std::exchange(route.may_have_pipes, false))
-    handlers_.deliver(route.worker, notice_of_break(link, link.is_host));
+  if (std::exchange(route.may_have_pipes, false)) deliver_(notice_of_break(link.peer, link.is_host));
 }
 
 void Router::break_there(const Link& link) {
-  const wire::Parcel notice = notice_of_break({.home_worker = link.home_worker}, !link.is_host);
-  mesh_.send_message({link.gateway}, mesh::Topic::detours, as_bytes(notice.SerializeAsString()));
+  mesh_.send_message(Address::from_number(link.peer), mesh::Topic::detours,
+                     as_bytes(notice_of_break(0, !link.is_host).SerializeAsString()));
 }
 
-std::optional<Duration> Router::reach(mesh::NodeId gateway) const {
+std::optional<Router::Host> Router::reach(mesh::NodeId gateway) const {
   const mesh::Peer* peer = mesh_.find_peer(gateway);
-  if (peer == nullptr || !peer->reachable || backlog({gateway.value}) > kCongestedBytes) return std::nullopt;
-  return peer->round_trip;
+  if (peer == nullptr || !peer->reachable) return std::nullopt;
+  const size_t shards = peer->packet_lanes;
+  const Duration round_trip = peer->round_trip;
+  for (size_t step = 0; step < shards; ++step) {
+    const Address host{gateway, mesh::packet_lane((spread_ + step) % shards)};
+    if (mesh_.find_lane(host) != nullptr && backlog(host.number()) <= kCongestedBytes &&
+        stuck_for(host.number()) < round_trip + kPatience / 2)
+      return Host{host.number(), round_trip};
+  }
+  return std::nullopt;
 }
 
 bool Router::is_congested() const {
   return std::ranges::any_of(routes_, [this](const auto& entry) {
     const auto& [link, route] = entry;
-    return link.is_host && !route.unreachable_since && backlog(link) > kCongestedBytes;
+    return link.is_host && !route.unreachable_since && backlog(link.peer) > kCongestedBytes;
   });
 }
 

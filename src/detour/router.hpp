@@ -1,12 +1,11 @@
-// Passes parcels between this gateway's workers and the mesh, and tells workers when some may have been lost.
-// It pairs each worker of a home with one worker of a host, and knows nothing of requests.
+// Passes parcels between one shard's pipes and the mesh, and tells the pipes when some may have been lost. It
+// pairs its shard with one shard of each other gateway, and knows nothing of requests.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <optional>
 
-#include "base/tagged.hpp"
 #include "detour/pipes.hpp"
 #include "mesh/mesh.hpp"
 
@@ -14,13 +13,9 @@ namespace seawall::detour {
 
 class Router {
  public:
-  using WorkerId = std::uint32_t;
-
-  struct Handlers {
-    /// It may be for a worker that has died.
-    std::function<void(WorkerId, wire::Parcel)> deliver;
-    /// A living worker for another link's guests, if there is one.
-    std::function<std::optional<WorkerId>()> choose_host;
+  struct Host {
+    std::uint64_t address = 0;  ///< As Pipes::open() takes it.
+    Duration round_trip{};
   };
 
   struct Counters {
@@ -28,34 +23,45 @@ class Router {
     std::uint64_t received_bytes = 0;
   };
 
-  Router(mesh::Mesh& mesh, Handlers handlers);
+  /// Shards with different values of `spread` choose different hosts, where there are enough.
+  Router(mesh::Mesh& mesh, size_t spread, std::function<void(const wire::Parcel&)> deliver);
 
-  void send(WorkerId from, wire::Parcel parcel);
-  void on_death(WorkerId worker);
-  /// Gives up on gateways that have gone silent.
+  void send(wire::Parcel parcel);
+  /// Gives up on gateways and shards that have gone silent.
   void tick(Instant now);
 
-  /// The round trip to a gateway, if a request sent there now would leave at once.
-  [[nodiscard]] std::optional<Duration> reach(mesh::NodeId gateway) const;
+  /// A shard of that gateway, if a request sent there now would leave at once.
+  [[nodiscard]] std::optional<Host> reach(mesh::NodeId gateway) const;
   /// Whether answers are piling up on the way to some home.
   [[nodiscard]] bool is_congested() const;
-  [[nodiscard]] const Counters& counters() const { return counters_; }
+  /// The counts since the last call.
+  Counters take_counters() { return std::exchange(counters_, {}); }
 
  private:
   struct Route {
-    WorkerId worker = 0;
     bool may_have_pipes = false;
     std::optional<Instant> unreachable_since;
   };
 
+  /// A frozen shard's gateway still answers pings, so only its acknowledgements show that it runs.
+  struct Progress {
+    size_t backlog = 0;  ///< When last looked at.
+    std::optional<Instant> stuck_since;
+    Duration stuck_for{};
+  };
+
+  void note_progress(std::uint64_t peer);
+  [[nodiscard]] Duration stuck_for(std::uint64_t peer) const;
   void receive(const mesh::Peer& from, ByteView payload);
   void break_here(const Link& link, Route& route);
   void break_there(const Link& link);
-  [[nodiscard]] size_t backlog(const Link& link) const;
+  [[nodiscard]] size_t backlog(std::uint64_t peer) const;
 
   mesh::Mesh& mesh_;
-  Handlers handlers_;
+  size_t spread_;
+  std::function<void(const wire::Parcel&)> deliver_;
   std::map<Link, Route> routes_;
+  std::map<std::uint64_t, Progress> progress_;
   Counters counters_;
 };
 

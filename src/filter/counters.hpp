@@ -9,7 +9,8 @@
 
 namespace seawall::filter {
 
-/// An index into config::Site::neighbours. One past the last stands for any other sender on their interfaces.
+/// An index into config::Machine::neighbours. One past the last stands for any other sender on their
+/// interfaces.
 using LinkIndex = std::uint8_t;
 
 struct Tally {

@@ -1,3 +1,5 @@
+#include <sched.h>
+
 #include "filter/dataplane_parts.hpp"
 #include "filter/preflight.hpp"
 
@@ -5,57 +7,48 @@ namespace seawall::filter {
 namespace {
 
 constexpr Duration kHeartbeatPeriod = 100ms;
-/// How long a daemon may be silent, and so also the longest that a verdict is good for.
-constexpr Duration kPatience = 500ms;
-constexpr size_t kPacketsPerTurn = 256;
 
-/// The filter's clock lags by up to two ticks of the kernel, each of 10 ms at most.
-constexpr Duration kClockLag = 20ms;
+size_t count_queues(const config::Machine& site) {
+  size_t most = 1;
+  for (const config::Neighbour& neighbour : site.neighbours)
+    most = std::max(most, Interface(neighbour.interface).receive_queues());
+  cpu_set_t allowed;
+  const size_t processors =
+      ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : most;
+  return std::min<size_t>({most, processors, kMaxQueues});
+}
 
 }  // namespace
 
-Dataplane::Parts::Parts(Loop& loop, const TableSizes& sizes, size_t max_bytes)
-    : filter(sizes),
+Dataplane::Parts::Parts(Loop& loop, const TableSizes& sizes, const Queues& spread, size_t max_bytes)
+    : filter(sizes, spread),
       tables(filter.tables()),
       uplinks(loop, filter.program(), tables.state().links),
       watcher(filter.sample_ring(), tables.state().sampling),
       max_packet_bytes(max_bytes),
-      clean_ring_(filter.clean_ring(),
-                  [this](const Record& record, ByteView frame) { deliver(record, frame); }),
-      clean_watch_(loop, filter.clean_ring(), [this] { clean_ring_.read(kPacketsPerTurn); }),
       heartbeat_(loop, kHeartbeatPeriod,
                  [this](Instant now) {
                    vouch(now);
-                   tables.halve_source_limit(strain_.tick(now));
+                   uint32_t halvings = 0;
+                   for (CleanQueue& queue : queues) halvings = std::max(halvings, queue.tick(now));
+                   tables.halve_source_limit(halvings);
                    watcher.tick(now);
                  }),
-      link_check_(loop, 1s, [this](Instant /*now*/) { uplinks.refresh(); }) {}
+      link_check_(loop, 1s, [this](Instant /*now*/) { uplinks.refresh(); }) {
+  for (size_t queue = 0; queue < spread.count; ++queue)
+    queues.emplace_back(filter.clean_ring(queue), tables, uplinks);
+}
 
 void Dataplane::Parts::vouch(Instant now) {
   tables.alive_until(now + kPatience);
 }
 
-void Dataplane::Parts::deliver(const Record& record, ByteView frame) {
-  const Instant now = Clock::now();
-  const Duration waited = now.time_since_epoch() - std::chrono::nanoseconds(record.time_ns);
-  strain_.note(waited - kClockLag);
-  if (!tables.is_serving(now) || waited > kPatience) {
-    ++stale_packets;
-  } else if (on_packet) {
-    CleanPacket clean{frame.subspan(record.ip_offset), record.flow, record.link, record.verdict};
-    if (record.link < uplinks.neighbours().size() && !uplinks.is_from_neighbour(record.link, frame)) {
-      clean.third_party_header = frame.first(record.ip_offset);
-      clean.interface = uplinks.interface_of(record.link);
-    }
-    on_packet(clean);
-  }
-}
-
-Dataplane::Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site,
-                     size_t max_packet_bytes, std::optional<rules::Capacity> rule_room) {
-  TableSizes sizes = table_sizes(mesh);
+Dataplane::Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Machine& site,
+                     size_t max_packet_bytes, std::uint64_t hash_seed,
+                     std::optional<rules::Capacity> rule_room) {
+  TableSizes sizes = table_sizes(mesh, site);
   sizes.rules = rule_room.value_or(sizes.rules);
-  parts_ = std::make_unique<Parts>(loop, sizes, max_packet_bytes);
+  parts_ = std::make_unique<Parts>(loop, sizes, Queues{hash_seed, count_queues(site)}, max_packet_bytes);
   parts_->flow_limit = mesh.filter.flows;
   for (const config::Neighbour& neighbour : site.neighbours) check_interface_of(neighbour);
   reconfigure(mesh, site);
@@ -81,7 +74,7 @@ void Dataplane::set_announced(std::set<std::string> neighbours) {
   parts_->uplinks.set_announced(std::move(neighbours));
 }
 
-void Dataplane::check(const config::MeshConfig& mesh, const config::Site& site) const {
+void Dataplane::check(const config::MeshConfig& mesh, const config::Machine& site) const {
   parts_->tables.check(mesh, site);
   parts_->uplinks.check(site.neighbours);
   for (const config::Neighbour& neighbour : site.neighbours) {
@@ -92,10 +85,17 @@ void Dataplane::check(const config::MeshConfig& mesh, const config::Site& site) 
   }
 }
 
-void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Site& site) {
-  parts_->tables.configure(mesh, site, parts_->max_packet_bytes);
+void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Machine& site) {
+  {
+    const std::scoped_lock lock(parts_->flows_mutex);
+    parts_->tables.configure(mesh, site, parts_->max_packet_bytes);
+  }
   parts_->uplinks.configure(site.neighbours);
   parts_->vouch(Clock::now());
+}
+
+void Dataplane::share_limits(size_t machines) {
+  parts_->tables.share_limits(machines);
 }
 
 void Dataplane::serve_until(Instant deadline, Instant for_syns) {
@@ -124,19 +124,23 @@ rules::Version Dataplane::enforced_version() const {
 }
 
 bool Dataplane::add_flow(const packet::Flow& flow) {
+  const std::scoped_lock lock(parts_->flows_mutex);
   return parts_->tables.add_flow(flow);
 }
 
 void Dataplane::remove_flow(const packet::Flow& flow) {
+  const std::scoped_lock lock(parts_->flows_mutex);
   parts_->tables.remove_flow(flow);
 }
 
 size_t Dataplane::set_gone_flows(size_t count) {
+  const std::scoped_lock lock(parts_->flows_mutex);
   parts_->gone_flows = std::min<size_t>({count, parts_->flow_limit, parts_->tables.flow_count()});
   return count - std::min<size_t>(count, parts_->flow_limit);
 }
 
 double Dataplane::flow_fullness() const {
+  const std::scoped_lock lock(parts_->flows_mutex);
   return (static_cast<double>(parts_->tables.flow_count()) - static_cast<double>(parts_->gone_flows)) /
          parts_->flow_limit;
 }
@@ -150,15 +154,23 @@ void Dataplane::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys>
 }
 
 void Dataplane::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share) {
+  const std::scoped_lock lock(parts_->flows_mutex);
   parts_->tables.set_doors(service, doors, refused_share);
 }
 
 void Dataplane::fall_silent(const Endpoint& service) {
+  const std::scoped_lock lock(parts_->flows_mutex);
   parts_->tables.fall_silent(service);
 }
 
-void Dataplane::on_packet(std::function<void(const CleanPacket&)> handler) {
-  parts_->on_packet = std::move(handler);
+size_t Dataplane::queue_count() const {
+  return parts_->queues.size();
+}
+
+std::unique_ptr<ReadWatch> Dataplane::on_packet(size_t queue, Loop& loop, PacketHandler handler) {
+  return std::make_unique<ReadWatch>(
+      loop, parts_->filter.clean_ring(queue),
+      [&source = parts_->queues[queue], handler = std::move(handler)] { source.read(handler); });
 }
 
 std::vector<LinkCounters> Dataplane::counters() const {

@@ -1,4 +1,5 @@
-// A site's filter in the kernel, as its daemon sees it. Use it from the event loop's thread.
+// A site's filter in the kernel, as its daemon sees it. Use it from the event loop's thread, but for
+// the calls about flows and doors, which any thread may make.
 //
 // It starts detached, with no rules, flows or gateways, and serving nothing. Fill it, attach(), and keep
 // calling serve_until(). It proves to the kernel that the loop turns, so half a second after the daemon dies
@@ -38,19 +39,20 @@ struct CleanPacket {
   /// `established`: its flow was added, or it closely follows a handshake that this filter let through.
   /// `unknown_flow`: it was dropped, and this is one of a few copies a second. It proves nothing.
   Verdict verdict = Verdict::established;
-  /// Its Ethernet header and VLAN tags, and the interface's index, if a router other than the link's BGP
-  /// speaker brought it. Otherwise empty.
-  ByteView third_party_header;
-  std::uint32_t interface = 0;
+  ByteView header;               ///< Ethernet, and VLAN tags.
+  std::uint32_t interface = 0;   ///< Its index, or zero if the packet came by no neighbour's link.
+  bool is_from_speaker = false;  ///< The link's BGP speaker brought it, and no other router.
 };
 
 class Dataplane {
  public:
+  using PacketHandler = std::function<void(const CleanPacket&, Instant now)>;
+
   /// Loads the program, with tables sized by `mesh`, or for rules by `rule_room`. `max_packet_bytes` is the
-  /// longest IP packet that the tunnel carries, from which SYN-ACKs get their MSS. Throws Error with the
-  /// remedy.
-  Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes,
-            std::optional<rules::Capacity> rule_room = {});
+  /// longest IP packet that the tunnel carries, from which SYN-ACKs get their MSS. `hash_seed` spreads flows
+  /// over the queues. Throws Error with the remedy.
+  Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Machine& site, size_t max_packet_bytes,
+            std::uint64_t hash_seed = 0, std::optional<rules::Capacity> rule_room = {});
   /// Leaves the program attached, as a crash would. Call detach() for a planned stop.
   ~Dataplane();
 
@@ -64,9 +66,11 @@ class Dataplane {
   /// Of several route servers on one interface, their members' load counts for the first of these.
   void set_announced(std::set<std::string> neighbours);
   /// Throws Error if reconfigure() could not take all of this.
-  void check(const config::MeshConfig& mesh, const config::Site& site) const;
+  void check(const config::MeshConfig& mesh, const config::Machine& site) const;
   /// Takes new services, neighbours, members and limits. The sizes of the tables stay.
-  void reconfigure(const config::MeshConfig& mesh, const config::Site& site);
+  void reconfigure(const config::MeshConfig& mesh, const config::Machine& site);
+  /// The site's limits are divided among this many machines. After a (re)configuration, among all of them.
+  void share_limits(size_t machines);
 
   /// The lease gate: from `deadline` on, nothing addressed to a service is answered or forwarded.
   /// Instant::max() leaves the gate open, as a withdrawn site needs. SYNs stop at `for_syns`, if that is
@@ -102,9 +106,11 @@ class Dataplane {
   /// SYNs to a service get no answer at all until the next set_doors(). This is how it starts.
   void fall_silent(const Endpoint& service);
 
-  /// Called on the loop for each clean packet, in the order of arrival. Packets that waited through a pause,
-  /// or until the gate had closed, are dropped instead.
-  void on_packet(std::function<void(const CleanPacket&)> handler);
+  /// One for each receive queue of the uplink that had most at the start, and at most one for each processor.
+  [[nodiscard]] size_t queue_count() const;
+  /// Calls back on `loop`, which may be another thread's, for each clean packet of a queue, in the order of
+  /// arrival. Packets that waited through a pause, or until the gate had closed, are dropped instead.
+  [[nodiscard]] std::unique_ptr<ReadWatch> on_packet(size_t queue, Loop& loop, PacketHandler handler);
 
   /// By LinkIndex, so there is one more than there are neighbours.
   [[nodiscard]] std::vector<LinkCounters> counters() const;

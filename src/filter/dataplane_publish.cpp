@@ -134,9 +134,13 @@ void Dataplane::publish(node::Node& node) {
   node.add_status("filter", [this, &parts] {
     Json modes = Json::object();
     for (const auto& [name, mode] : parts.uplinks.modes()) modes[name] = name_of(mode);
+    std::unique_lock lock(parts.flows_mutex);
+    const size_t flows = parts.tables.flow_count();
+    lock.unlock();
     return Json{{"interfaces", modes},
+                {"threads", parts.queues.size()},
                 {"count_only", parts.tables.state().policy.count_only != 0},
-                {"flows", parts.tables.flow_count()},
+                {"flows", flows},
                 {"rules", parts.tables.rules().used().rules},
                 {"packets", describe(counters())},
                 {"top_sources", describe(parts.watcher.top_sources().top(5, 24))}};
@@ -146,9 +150,14 @@ void Dataplane::publish(node::Node& node) {
     for (size_t link = 0; link < links.size(); ++link) {
       add_link_metrics(metrics, link_name(parts.uplinks, link), links[link]);
     }
-    add_table_metrics(metrics, parts.tables, parts.flow_limit, parts.gone_flows);
+    {
+      const std::scoped_lock lock(parts.flows_mutex);
+      add_table_metrics(metrics, parts.tables, parts.flow_limit, parts.gone_flows);
+    }
+    uint64_t stale_packets = 0;
+    for (const CleanQueue& queue : parts.queues) stale_packets += queue.stale_packets();
     metrics.counter("filter_stale_packets_total", "Clean packets dropped because they waited too long.",
-                    parts.stale_packets);
+                    stale_packets);
     metrics.gauge("filter_source_limit_halvings",
                   "How often the limit on each source is halved to spare the daemon.",
                   parts.tables.state().source_halvings);

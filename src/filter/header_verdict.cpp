@@ -36,7 +36,7 @@ Verdict header_verdict(const config::MeshConfig& mesh, const rules::PacketFacts&
   const auto open = std::ranges::find(services, facts.destination_port, &Endpoint::port);
   const IpAddress destination = (open != services.end() ? *open : services.front()).address;
 
-  const PolicyMemory memory{make_policy(mesh, config::Site(), services, kMaxForwardedBytes)};
+  const PolicyMemory memory{make_policy(mesh, config::Machine(), services, kMaxForwardedBytes)};
   Bytes frame = packet::build_frame({}, build_packet(facts, destination));
   Inspection seen;
   inspect(memory, {frame.data(), frame.data() + frame.size()}, seen);

@@ -169,7 +169,7 @@ void check_route(const config::Neighbour& neighbour, Findings& out) {
   }
 }
 
-void check_uplink(const Device& device, const std::vector<Device>& devices, const config::Site& site,
+void check_uplink(const Device& device, const std::vector<Device>& devices, const config::Machine& site,
                   bool daemon_is_running, Findings& out) {
   if (!device.is_up) {
     out.push_back({Level::error, device.name, "it is down", fmt::format("ip link set {} up", device.name)});
@@ -210,7 +210,7 @@ void check_services_are_not_local(const config::MeshConfig& mesh, const Device& 
   }
 }
 
-Finding check_kernel(const config::MeshConfig& mesh, const config::Site& site) {
+Finding check_kernel(const config::MeshConfig& mesh, const config::Machine& site) {
   try {
     XdpFilter filter({.flows = 1, .rules = {1, 1}});
     filter.tables().configure(mesh, site, kMaxForwardedBytes);
@@ -221,7 +221,7 @@ Finding check_kernel(const config::MeshConfig& mesh, const config::Site& site) {
     const size_t colon = text.rfind(": ");
     return {Level::error, "kernel", text.substr(0, colon), colon == text.npos ? "" : text.substr(colon + 2)};
   }
-  const size_t bytes = line_count(plan_geometry(table_sizes(mesh))) * sizeof(Line) + sizeof(State) +
+  const size_t bytes = line_count(plan_geometry(table_sizes(mesh, site))) * sizeof(Line) + sizeof(State) +
                        kCleanRingBytes + kSampleRingBytes;
   return {Level::ok, "kernel",
           fmt::format("it loads the filter, whose tables will take {} MiB", bytes >> 20)};
@@ -256,7 +256,7 @@ void check_interface_of(const config::Neighbour& neighbour) {
                    neighbour.interface, neighbour.local_address.to_string(), elsewhere);
 }
 
-Findings check_site(const config::MeshConfig& mesh, const config::Site& site, bool daemon_is_running) {
+Findings check_site(const config::MeshConfig& mesh, const config::Machine& site, bool daemon_is_running) {
   Findings out = {check_kernel(mesh, site)};
   std::set<std::string> missing;
   for (const auto& neighbour : site.neighbours) missing.insert(neighbour.interface);

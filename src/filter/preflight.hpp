@@ -25,7 +25,7 @@ std::vector<Finding> check_backhaul(const config::Member& member);
 void check_interface_of(const config::Neighbour& neighbour);
 
 /// The kernel, and each neighbour's interface: addresses, MTU, offloads, driver and attached programs.
-std::vector<Finding> check_site(const config::MeshConfig& mesh, const config::Site& site,
+std::vector<Finding> check_site(const config::MeshConfig& mesh, const config::Machine& site,
                                 bool daemon_is_running);
 
 }  // namespace seawall::filter

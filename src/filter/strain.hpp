@@ -14,9 +14,9 @@ class Strain {
  public:
   static constexpr std::uint32_t kMostHalvings = 10;
 
-  /// A packet left the queue after waiting this long.
-  void note(Duration waited) {
-    ++packets_;
+  /// Packets left the queue after waiting at least this long.
+  void note(Duration waited, std::uint64_t packets = 1) {
+    packets_ += packets;
     shortest_wait_ = std::min(shortest_wait_, waited);
   }
 

@@ -8,7 +8,7 @@ SiteEnd::SiteEnd(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config,
       logic_(mesh, config, edge, std::move(on_arrival), Clock::now()),
       ticker_(loop, SiteLogic::kTickPeriod, [this](Instant now) { logic_.tick(now); }) {
   mesh.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
-  for (const auto topic : {mesh::Topic::tunnel, mesh::Topic::directory, mesh::Topic::gateways}) {
+  for (const auto topic : {mesh::Topic::directory, mesh::Topic::gateways}) {
     mesh.on_receive(topic, [this, topic](const mesh::Peer& from, ByteView payload) {
       logic_.handle(topic, from, payload, Clock::now());
     });
@@ -24,9 +24,10 @@ http::Json SiteEnd::status() const {
 }
 
 void SiteEnd::collect(node::Metrics& metrics) const {
-  const SiteLogic::Counts& counts = logic_.counts();
-  for (const auto& [state, count] :
-       {std::pair{"published", logic_.directory().size()}, {"provisional", logic_.provisional_count()}}) {
+  const Forwarder::Counts counts = logic_.counts();
+  const auto lock = logic_.flows().lock();
+  for (const auto& [state, count] : {std::pair{"published", logic_.directory().size()},
+                                     {"provisional", logic_.flows().provisional_count()}}) {
     metrics.gauge("site_flows", "Connections that the site can recognise.", count, {{"state", state}});
   }
   for (const auto& [outcome, count] :
@@ -40,7 +41,7 @@ void SiteEnd::collect(node::Metrics& metrics) const {
                     {{"outcome", outcome}});
   }
   metrics.counter("site_flow_table_full_total", "Connections that the filter had no room for.",
-                  counts.table_full);
+                  logic_.flows().table_full_count());
   for (const config::Gateway* gateway : config_.gateways()) {
     metrics.gauge("site_gateway_usable", "Whether the site can send this gateway new connections.",
                   logic_.roster().is_usable(gateway->id) ? 1 : 0, {{"gateway", gateway->name}});

@@ -1,4 +1,4 @@
-// A site's end of the tunnels, on the event loop.
+// A site's end of the tunnels, on the main thread's event loop.
 #pragma once
 
 #include "base/loop.hpp"
@@ -14,7 +14,10 @@ class SiteEnd {
   SiteEnd(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, Edge& edge,
           ArrivalHandler on_arrival);
 
-  void handle_packet(const filter::CleanPacket& packet) { logic_.handle_packet(packet, Clock::now()); }
+  /// See SiteLogic.
+  Forwarder& add_forwarder(mesh::Mesh& lane, Forwarder::Send send) {
+    return logic_.add_forwarder(lane, std::move(send));
+  }
   /// Has the gateways reply through this process, and not through another of the same site.
   void ask_for_replies() { logic_.ask_for_replies(); }
   /// See Roster::prefer().

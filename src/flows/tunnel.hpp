@@ -1,6 +1,6 @@
 // What travels between a site and a gateway: one IP packet in each sealed datagram, behind two bytes.
 //
-//   | format version (4 bits) | kind (4 bits) | link (8 bits) | IP packet ... |
+//   | address family (4 bits) | kind (4 bits) | link (8 bits) | IP packet ... |
 #pragma once
 
 #include <algorithm>
@@ -8,8 +8,11 @@
 #include <optional>
 
 #include "mesh/mesh.hpp"
+#include "packet/flow_hash.hpp"
 
 namespace seawall::flows {
+
+using mesh::NodeId;
 
 /// The longest IP packet in a tunnel, which makes the MSS 1,340.
 constexpr size_t kMaxPacketBytes = 1380;
@@ -31,7 +34,7 @@ struct Frame {
     rivalled,  ///< To a gateway, before the segment itself: its headers, since its ports have another claim.
     dead_end,  ///< To a gateway, with no packet, twice a second: a reply for this link may not get out.
   };
-  static constexpr std::uint8_t kVersion = 1;
+  static constexpr std::uint8_t kIpv4 = 4;  ///< The only family so far.
   static constexpr size_t kHeaderBytes = 2;
 
   Kind kind = Kind::segment;
@@ -41,17 +44,30 @@ struct Frame {
 static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 
 inline std::optional<Frame> parse_frame(ByteView payload) {
-  if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kVersion) return std::nullopt;
+  if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kIpv4) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0] & 15);
   if (kind > Frame::Kind::dead_end) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 
+/// The shard of a gateway, or the thread of a site, that carries a flow.
+inline mesh::Address lane_of(const mesh::Mesh& mesh, mesh::NodeId node, const packet::Flow& flow) {
+  const mesh::Peer* peer = mesh.find_lane(node);
+  if (peer == nullptr || peer->packet_lanes == 0) return node;
+  return {node,
+          mesh::packet_lane(packet::range_of(packet::hash_flow(flow, mesh.hash_seed()), peer->packet_lanes))};
+}
+
+/// Each shard's part of `max_connections`.
+inline double connections_of_shard(const mesh::Mesh& mesh, const config::MeshConfig& config) {
+  return static_cast<double>(config.gateway.max_connections) / mesh.find_lane(mesh.self())->packet_lanes;
+}
+
 /// Drops a packet that is too long.
-inline void send_frame(mesh::Mesh& mesh, mesh::NodeId to, const Frame& frame) {
+inline void send_frame(mesh::Mesh& mesh, mesh::Address to, const Frame& frame) {
   if (frame.ip.size() > kMaxPacketBytes) return;
   std::array<std::uint8_t, Frame::kHeaderBytes + kMaxPacketBytes> buffer;
-  buffer[0] = Frame::kVersion << 4 | static_cast<std::uint8_t>(frame.kind);
+  buffer[0] = Frame::kIpv4 << 4 | static_cast<std::uint8_t>(frame.kind);
   buffer[1] = frame.link;
   std::ranges::copy(frame.ip, buffer.begin() + Frame::kHeaderBytes);
   mesh.send_datagram(to, mesh::Topic::tunnel, ByteView(buffer).first(Frame::kHeaderBytes + frame.ip.size()));

@@ -7,9 +7,12 @@ namespace seawall::flows {
 
 bool Witness::is_cut_off() const {
   const auto reaches = [this](const auto& node) { return is_reachable(mesh_, node.id); };
+  const auto reaches_site = [&](const config::Site& site) {
+    return std::ranges::any_of(site.machines, reaches);
+  };
   return std::ranges::none_of(config_.gateways(),
                               [&](const auto* one) { return one->id == mesh_.self() || reaches(*one); }) &&
-         2 * std::ranges::count_if(config_.sites, reaches) <= std::ssize(config_.sites);
+         2 * std::ranges::count_if(config_.sites, reaches_site) <= std::ssize(config_.sites);
 }
 
 void Witness::tick() {

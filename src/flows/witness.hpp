@@ -21,7 +21,8 @@ class Witness {
   void tick();
 
  private:
-  /// It reaches no gateway and no majority of the sites, so the fault is likelier to be its own.
+  /// It reaches no gateway and no majority of the sites, so the fault is likelier to be its own. A site
+  /// counts once, however many machines it has.
   [[nodiscard]] bool is_cut_off() const;
 
   mesh::Mesh& mesh_;

@@ -1,1 +1,1 @@
-seawall_library(gateway admission detour flows ledger node proxy rollout)
+seawall_library(gateway admission detour flows ledger node proxy rollout steering)

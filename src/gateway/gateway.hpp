@@ -5,8 +5,11 @@
 
 namespace seawall::gateway {
 
-/// The hidden command of `seawall` that is one worker process.
-constexpr const char* kWorkerCommand = "gateway-worker";
+/// The hidden command of `seawall` that is one shard.
+constexpr const char* kShardCommand = "gateway-shard";
+
+/// The whole life of a shard's process.
+void run_shard();
 
 /// Returns after a drain.
 void run(const node::Directories& directories);

@@ -129,4 +129,23 @@ Response Client::send(const Request& request, Duration timeout) {
   return response;
 }
 
+Response post_json(const std::string& url, const std::string& body, Duration timeout) {
+  const identity::Owned<CURL, curl_easy_cleanup> curl(curl_easy_init());
+  const identity::Owned<curl_slist, curl_slist_free_all> headers(
+      curl_slist_append(curl_slist_append(nullptr, "Expect:"), "Content-Type: application/json"));
+  const curl_write_callback discard = [](char*, size_t, size_t size, void*) { return size; };
+  curl_easy_setopt(curl.get(), CURLOPT_URL, url.c_str());
+  curl_easy_setopt(curl.get(), CURLOPT_PROXY, "");
+  curl_easy_setopt(curl.get(), CURLOPT_NOSIGNAL, 1L);
+  curl_easy_setopt(curl.get(), CURLOPT_POSTFIELDS, body.c_str());
+  curl_easy_setopt(curl.get(), CURLOPT_HTTPHEADER, headers.get());
+  curl_easy_setopt(curl.get(), CURLOPT_TIMEOUT_MS, static_cast<long>(timeout / 1ms));
+  curl_easy_setopt(curl.get(), CURLOPT_WRITEFUNCTION, discard);
+  if (const CURLcode code = curl_easy_perform(curl.get()); code != CURLE_OK)
+    return {.status = 0, .content_type = "text/plain", .body = curl_easy_strerror(code)};
+  long status = 0;
+  curl_easy_getinfo(curl.get(), CURLINFO_RESPONSE_CODE, &status);
+  return {.status = static_cast<int>(status)};
+}
+
 }  // namespace seawall::http

@@ -29,4 +29,8 @@ class Client {
   std::unique_ptr<void, void (*)(void*)> probe_;  // the settings for a bare handshake
 };
 
+/// One call to anybody's server, without a proxy or redirects. It blocks. The answer's body is discarded, and
+/// status 0 is as above.
+Response post_json(const std::string& url, const std::string& body, Duration timeout);
+
 }  // namespace seawall::http

@@ -53,7 +53,8 @@ Profile Profile::load(const Path& folder) {
                      description.string());
   }
   Profile profile{.folder = absolute(folder)};
-  profile.mesh = config::parse_mesh_config(read_file(description), absolute(description));
+  profile.mesh_text = read_file(description);
+  profile.mesh = config::parse_mesh_config(profile.mesh_text, absolute(description));
   profile.mesh.recorded_slots = read_slots(folder);
   profile.fingerprint = fingerprint_of(folder);
   profile.revoked_serials =

@@ -32,6 +32,7 @@ std::vector<std::string> read_slots(const Path& folder);
 struct Profile {
   Path folder;
   config::MeshConfig mesh;
+  std::string mesh_text;  ///< From which it was parsed.
   Identity self;
   std::string authority;  ///< Its certificate, in PEM.
   std::set<std::string> revoked_serials;

@@ -36,7 +36,7 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   running_since_ = now - std::chrono::milliseconds(head_.running_ms());
   set_time(now);
   newest_s_ = now_s_ + kIdleHeadPeriod / 1s;  // the head's time may be behind the records'
-  committed_end_ = end_at_head_ = store.end();
+  durable_end_ = committed_end_ = end_at_head_ = store.end();
 
   auto& starts = *head_.mutable_run_starts();
   if (!starts.empty() && starts.rbegin()->run() == earlier.run() && store.end() >= earlier.position()) {
@@ -279,6 +279,20 @@ void Book::age_open_keys(TermNumber term, Duration age) {
 }
 
 void Book::commit() {
+  if (prepare_commit()) store_.commit();
+  durable_end_ = committed_end_;
+}
+
+void Book::finish_commit() {
+  store_.finish_commit();
+  durable_end_ = committed_end_;
+}
+
+void Book::start_commit() {
+  if (prepare_commit()) store_.start_commit();
+}
+
+bool Book::prepare_commit() {
   if (head_is_due()) {
     records_per_s_ = 1000.0 * (store_.end() - end_at_head_) / (in_ms(running_) - head_.running_ms());
     head_.set_running_ms(in_ms(running_));
@@ -286,11 +300,11 @@ void Book::commit() {
     end_at_head_ = store_.end();
     head_changed_ = true;
   }
-  if (!head_changed_ && store_.end() == committed_end_) return;
+  if (!head_changed_ && store_.end() == committed_end_) return false;
   if (head_changed_) store_.set_head(head_.SerializeAsString());
-  store_.commit();
   head_changed_ = false;
   committed_end_ = store_.end();
+  return true;
 }
 
 std::vector<std::uint64_t> Book::runs() const {
@@ -310,7 +324,7 @@ Mark Book::end() const {
 Reach Book::reach() const {
   Reach reach;
   for (const Mark& start : head_.run_starts()) reach.add_runs(start.run());
-  reach.set_end(committed_end_);
+  reach.set_end(durable_end_);
   reach.set_first_run(head_.first_run());
   reach.set_dropped_runs(head_.dropped_runs());
   return reach;

@@ -14,6 +14,7 @@
 #include "base/time.hpp"
 #include "ledger/attempt.hpp"
 #include "ledger/ledger.pb.h"
+#include "ledger/storage/paged_vector.hpp"
 #include "ledger/storage/store.hpp"
 
 namespace seawall::ledger {
@@ -40,6 +41,12 @@ class Book {
     std::string blob;
   };
 
+  struct Hash {
+    size_t operator()(const Key& key) const { return hash_of(key); }
+  };
+  using OpenKeys = absl::flat_hash_map<Key, Open, Hash, std::equal_to<>,
+                                       storage::PageAllocator<std::pair<const Key, Open>>>;
+
   /// It goes on with the run of `earlier` instead, if that wrote the log last and the log has got so far.
   Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier = {});
 
@@ -56,8 +63,8 @@ class Book {
   std::optional<State> state_of(const Attempt& attempt);
   /// False if the key's records are damaged. It then has no attempts here, and may have had any.
   bool can_read(const Key& key);
-  void prefetch(const Key& key) {
-    store_.prefetch(key);
+  void prefetch(const Key& key, bool is_recent = false) {
+    store_.prefetch(key, is_recent);
     open_.prefetch(key);
   }
   /// Logs the attempt, which has the form of a message, if it is news.
@@ -81,6 +88,9 @@ class Book {
   void age_open_keys(TermNumber term, Duration age);
   /// Makes every change durable, with one sync.
   void commit();
+  /// The same in two halves, between which the next changes may be applied.
+  void start_commit();
+  void finish_commit();
 
   /// Those that wrote this log. None once there have been too many to keep.
   [[nodiscard]] std::vector<std::uint64_t> runs() const;
@@ -105,7 +115,7 @@ class Book {
   /// A stored attempt in the form of a message. Nothing if it has expired.
   [[nodiscard]] std::optional<Attempt> for_sending(Attempt stored) const;
 
-  [[nodiscard]] const absl::flat_hash_map<Key, Open>& open_keys() const { return open_; }
+  [[nodiscard]] const OpenKeys& open_keys() const { return open_; }
   /// False only if all have expired. That is known at most a retention after it was opened or took the last.
   [[nodiscard]] bool holds_keys() const {
     return store_.begin() < store_.end() && !has_expired(now_s_ - newest_s_);
@@ -121,6 +131,8 @@ class Book {
   void note_stamp(TermNumber stamp, Position position);
   void find_open_keys();
   void expire();
+  /// False if there is nothing to commit.
+  bool prepare_commit();
 
   storage::Store& store_;
   std::uint64_t run_;
@@ -134,6 +146,7 @@ class Book {
   std::int32_t newest_s_ = 0;  ///< No attempt has changed since.
 
   Position committed_end_ = 0;
+  Position durable_end_ = 0;  ///< Behind that while a commit is being written.
   Position end_at_head_ = 0;
   double records_per_s_ = 0;
 
@@ -141,7 +154,7 @@ class Book {
   Attempts loaded_;
   bool is_readable_ = true;
   std::vector<storage::Record> records_;  ///< Kept so that its memory is used again.
-  absl::flat_hash_map<Key, Open> open_;
+  OpenKeys open_;
 };
 
 }  // namespace seawall::ledger

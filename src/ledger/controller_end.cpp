@@ -52,10 +52,10 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
   node.api().add("POST", "/v1/ledger/force-keys", std::bind_front(&ControllerEnd::force_keys, this));
 }
 
-void ControllerEnd::receive(NodeId from, const Envelope& envelope) {
+void ControllerEnd::receive(const mesh::Peer& from, const Envelope& envelope) {
   if (envelope.kind == Kind::reaches) note_ledgers(parse<Reaches>(envelope.body).value_or(Reaches()));
   if (envelope.kind != Kind::health) return;
-  if (auto health = parse<Health>(envelope.body)) heard_[from] = {std::move(*health), Clock::now()};
+  if (auto health = parse<Health>(envelope.body)) heard_[from.id] = {std::move(*health), Clock::now()};
 }
 
 void ControllerEnd::note_ledgers(const Reaches& kept) {
@@ -213,9 +213,7 @@ http::Json ControllerEnd::describe() const {
   const Layout layout(roster);
   const PlacementInputs known = inputs();
   const Healths& healths = known.healths;
-  // Until the next tick, the last placement knows nothing of a voter that has just gone.
-  const auto moving_ranges =
-      std::max(last_.moving_ranges, place_ranges(station_.roster(), known).moving_ranges);
+  const Placement placement = place_ranges(station_.roster(), known);
   std::set<NodeId> nodes = seats.nodes();
   nodes.insert(layout.all_voters().begin(), layout.all_voters().end());
   std::map<std::string, bool> voting;
@@ -230,14 +228,14 @@ http::Json ControllerEnd::describe() const {
                     {"retention_s", to_seconds(node_.config().ledger.retention)},
                     {"roster_version", roster.version()},
                     {"ranges", kRangeCount},
-                    {"moving_ranges", moving_ranges},
-                    {"stuck_ranges", last_.stuck_ranges},
+                    {"moving_ranges", placement.moving_ranges},
+                    {"stuck_ranges", placement.stuck_ranges},
                     {"retired", http::Json::array()}};
   for (const auto& [name, votes] : voting) ledger["voters"].push_back({{"name", name}, {"voting", votes}});
   for (const Roster::Origin& origin : roster.origins()) {
     if (origin.retired()) ledger["retired"].push_back(origin.name());
   }
-  if (!last_.obstacle.empty()) ledger["change_held_back"] = last_.obstacle;
+  if (!placement.obstacle.empty()) ledger["change_held_back"] = placement.obstacle;
   return ledger;
 }
 

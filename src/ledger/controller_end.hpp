@@ -19,7 +19,7 @@ class ControllerEnd {
     Instant at;
   };
 
-  void receive(NodeId from, const Envelope& envelope);
+  void receive(const mesh::Peer& from, const Envelope& envelope);
   void note_ledgers(const Reaches& kept);
   void tick(Instant now);
   void load();

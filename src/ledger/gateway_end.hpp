@@ -1,14 +1,12 @@
-// A gateway's whole part in the ledger: an Owner on the node's loop, beside the Station that holds its voter.
+// A gateway's supervisor in the ledger: the Station that holds its voter, a Claimant for the operator's
+// questions, and what its shards' Claimants need to know.
 #pragma once
 
+#include "ipc/shard_pool.hpp"
 #include "ledger/availability.hpp"
-#include "ledger/chain.hpp"
-#include "ledger/inquiries.hpp"
-#include "ledger/key_editions.hpp"
+#include "ledger/claimant.hpp"
 #include "ledger/key_owners.hpp"
 #include "ledger/surveys.hpp"
-#include "ledger/unsent.hpp"
-#include "ledger/verdict.hpp"
 
 namespace seawall::ledger {
 
@@ -16,34 +14,28 @@ using Findings = std::map<Key, Finding>;
 
 class GatewayEnd {
  public:
-  using OnVerdict = std::function<void(Verdict, Finding)>;
-
   GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect read_redirect);
 
-  /// The same as the Owner's, except that they send what they queue. Only claim() counts toward the metrics.
-  void claim(const KeyedRequest& request, OnVerdict on_verdict);
+  void supervise(ipc::ShardPool& shards);
+
   void look_up_all(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
   /// Gives for each key the finding of the last request that followed its redirects, or else its own.
   void look_up_latest(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
-  /// Encrypts the answer, if the state is answered.
-  void settle(const Ticket& ticket, State state, std::string_view answer = {});
   /// Gives a key's open attempts the outcome that an operator has found.
   void resolve(const Attempts& attempts, State state, std::string_view answer = {});
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
-  void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
   /// A key that it has made from text is in the ledger, which proves its secret.
-  void note_found_key() { editions_.note_found_key(); }
-  void resign() { station_.resign(); }
+  void note_found_key();
+  void resign();
 
-  [[nodiscard]] const Owner& owner() const { return owner_; }
-  [[nodiscard]] const Keyring& keyring() const { return keyring_; }
+  [[nodiscard]] Claimant& claimant() const { return *claimant_; }
+  [[nodiscard]] const Keyring& keyring() const { return claimant_->keyring(); }
+  [[nodiscard]] bool has_unstored_outcomes() const;
   [[nodiscard]] bool doubts_secret() const { return editions_.is_in_doubt(); }
   [[nodiscard]] bool available() const {
     return availability_.available() && editions_.objection().empty() && !editions_.is_in_doubt();
   }
-  /// The name of a gateway that may still be sending the request of one of these.
-  [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
   /// The gateways out of reach that may own one of these. Nothing tells a dead one from one that is frozen or
   /// cut off, and will still send its request. One that mesh.toml lacks may be named "unknown".
   [[nodiscard]] std::set<std::string> silent_owners(const Attempts& attempts) const;
@@ -51,66 +43,36 @@ class GatewayEnd {
   /// empty.
   [[nodiscard]] std::string who_may_send(const Attempts& attempts,
                                          const std::set<std::string>& stopped) const;
-  /// Empty if the mesh has no such origin any more.
-  [[nodiscard]] std::string name_of(OriginId origin) const;
 
  private:
-  struct Case {
-    Attempt attempt;
-    std::string note;
-    Instant start;
-    OnVerdict on_verdict;
-    const KeyEditions::Edition* edition = nullptr;
-    bool is_repeatable = false;
-    bool asked_again = false;
-    std::vector<Attempt> redirects;
-    Owner::Answers answers = Owner::Answers::of_any_voter;
-    std::vector<std::string> earlier_bindings;
-    Walk walk;
-    bool may_seek_challenge = false;
-
-    /// The rival's binding if this request would once have had it, and otherwise its own.
-    [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;
-  };
-
-  void try_claim(Case claim);
-  void weigh(Case claim, Finding finding);
-  Move walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const;
-  [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
-  [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
-  void look_for_follower(Case claim, Attempts rivals, bool is_readable);
-  void follow_redirect(Case claim, const Attempts& rivals);
-  void repeat(Case claim, Finding finding);
-  void conclude(const Case& claim, Verdict verdict, Finding finding);
-  void configure();
   void check_reload() const;
   void check_secret();
-  void seek_evidence(const KeyedRequest& request);
-  [[nodiscard]] bool reaches_most_seats() const;
   void follow_roster();
-  void receive(NodeId from, const Envelope& envelope);
+  void tick(Instant now);
+  void receive(const mesh::Peer& from, const Envelope& envelope);
+  void brief_owners();
+  void tell_shards(std::string_view message);
+  void count(mesh::LaneId lane, Tally tally);
   [[nodiscard]] size_t lost_outcomes() const;
-  [[nodiscard]] http::Json status() const;
-  void collect(node::Metrics& metrics) const;
+  [[nodiscard]] http::Json status();
+  void collect(node::Metrics& metrics);
 
   node::Node& node_;
-  ReadStatus read_status_;
-  ReadRedirect read_redirect_;
-  Keyring keyring_;
-  KeyEditions editions_{keyring_.fingerprint()};
+  std::shared_ptr<Claimant> claimant_;
+  KeyEditions& editions_ = claimant_->editions();
   Station station_;
-  Unsent unsent_;
-  Owner owner_;
-  Availability availability_{owner_};
-  Inquiries inquiries_;
+  Availability availability_{claimant_->owner()};
   KeyOwners owners_{node_, station_};
   Surveys surveys_{station_};
-  Batcher flush_;
   Ticker ticker_;
-  Lifetime lifetime_;
 
+  size_t shards_ = 0;
+  bool is_stopping_ = false;
+  std::string briefing_;  ///< The last, wrapped.
+  std::string logged_objection_;
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   Duration claim_time_{};  ///< Summed over the claims that won.
+  std::map<mesh::LaneId, Tally> last_tallies_;
 };
 
 }  // namespace seawall::ledger

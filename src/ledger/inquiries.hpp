@@ -1,8 +1,10 @@
-// Asks the gateway that owns an attempt whether it is still open, and answers such questions.
+// Asks the owner of an attempt whether it is still open, and answers such questions.
 #pragma once
 
+#include "base/random.hpp"
+#include "ledger/courier.hpp"
+#include "ledger/live_owners.hpp"
 #include "ledger/owner.hpp"
-#include "ledger/station.hpp"
 
 namespace seawall::ledger {
 
@@ -11,26 +13,30 @@ class Inquiries {
   enum class Outcome : std::uint8_t { open, settled, out_of_reach, unanswered };
   using OnOutcome = std::function<void(Outcome)>;
 
-  Inquiries(const mesh::Mesh& mesh, Station& station, const Owner& owner)
-      : mesh_(mesh), station_(station), owner_(owner) {}
+  Inquiries(std::uint64_t run, Courier& courier, const LiveOwners& live_owners, const Owner& owner)
+      : run_(run), courier_(courier), live_owners_(live_owners), owner_(owner) {}
 
   /// Calls back once, possibly before it returns.
   void ask(const Attempt& attempt, Instant now, OnOutcome on_outcome);
-  void receive(NodeId from, ByteView bytes);
+  void receive(mesh::Address from, ByteView bytes);
   void tick(Instant now);
+  [[nodiscard]] bool is_idle() const { return pending_.empty(); }
 
  private:
   struct Pending {
-    NodeId owner;
-    mesh::RunId run;
+    std::uint64_t run = 0;
     Instant deadline;
     OnOutcome on_outcome;
   };
 
-  const mesh::Mesh& mesh_;
-  Station& station_;
+  /// Nothing if it has ended or is out of reach.
+  [[nodiscard]] std::optional<mesh::Address> reach(std::uint64_t run) const;
+
+  std::uint64_t run_;
+  Courier& courier_;
+  const LiveOwners& live_owners_;
   const Owner& owner_;
-  std::uint64_t asked_ = 0;
+  std::uint64_t asked_ = secret_number() / 2;  // so that a reply to this lane's last process fits none
   std::map<std::uint64_t, Pending> pending_;
 };
 

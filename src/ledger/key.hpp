@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <bitset>
 #include <cstdint>
 #include <optional>
@@ -19,6 +20,13 @@ inline std::optional<Key> parse_key(std::string_view bytes) {
   if (bytes.size() != key.size()) return std::nullopt;
   std::ranges::copy(bytes, key.begin());
   return key;
+}
+
+/// It is stored. A voter has only some of the ranges, so the key's own first bytes would not spread.
+inline std::uint64_t hash_of(const Key& key) {
+  const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(key);
+  const __uint128_t product = __uint128_t{low ^ (high * 0x9e3779b97f4a7c15)} * 0xbf58476d1ce4e5b9;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
 }
 
 /// Keys are assigned to voters in ranges, by their first byte.

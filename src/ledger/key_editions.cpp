@@ -1,6 +1,6 @@
 #include "ledger/key_editions.hpp"
 
-#include <spdlog/spdlog.h>
+#include <utility>
 
 #include "base/error.hpp"
 #include "config/key_scope.hpp"
@@ -19,8 +19,7 @@ constexpr const char* kNoEvidence =
 KeyUse KeyEditions::use_of(const config::MeshConfig& mesh, const config::Service& service) const {
   KeyUse use;
   use.set_secret(secret_);
-  use.set_service(service.name);
-  use.set_endpoint(service.endpoint.to_string());
+  set_clients(use, config::clients_of(mesh, service));
   for (const config::KeyScope& scope : config::key_scopes(mesh, service)) use.add_scopes(to_string(scope));
   return use;
 }
@@ -29,7 +28,7 @@ void KeyEditions::check(const config::MeshConfig& mesh) const {
   for (const config::Service& service : mesh.services) {
     const KeyUse use = use_of(mesh, service);
     const KeyRecord::Entry* conflict = find_conflict(record_, use);
-    if (conflict != nullptr && objection_.empty() && config::key_settings(mesh, service.name).ledger)
+    if (conflict != nullptr && objection_.empty() && config::uses_ledger(mesh, service))
       throw Error("this gateway would refuse keyed requests, as {}", describe_conflict(conflict->use(), use));
   }
 }
@@ -37,12 +36,11 @@ void KeyEditions::check(const config::MeshConfig& mesh) const {
 void KeyEditions::configure(const config::MeshConfig& mesh, const std::string& origin) {
   for (auto& [number, edition] : editions_) edition.is_present = false;
   for (const config::Service& service : mesh.services) {
-    const config::KeySettings keys = config::key_settings(mesh, service.name);
-    if (!keys.ledger) continue;
+    if (!config::uses_ledger(mesh, service)) continue;
     Edition& edition = editions_[config::key_edition(mesh, service, origin)];
     edition = {.use = use_of(mesh, service),
                .origin = origin_id(origin),
-               .repeat_lost = keys.repeat_lost,
+               .repeat_lost = config::key_settings(mesh, service.name).repeat_lost,
                .is_present = true};
   }
   review();
@@ -58,7 +56,7 @@ void KeyEditions::weigh(Evidence evidence) {
 }
 
 void KeyEditions::review() {
-  const std::string earlier = std::exchange(objection_, {});
+  objection_.clear();
   for (auto& [number, edition] : editions_) {
     const KeyRecord::Entry* conflict = find_conflict(record_, edition.use);
     edition.conflicts = conflict != nullptr || is_in_doubt();
@@ -68,20 +66,30 @@ void KeyEditions::review() {
     }
   }
   if (lacks_evidence()) objection_ = kNoEvidence;
-  if (objection_ == earlier) return;
-  objection_.empty() ? spdlog::info("this gateway takes keyed requests again")
-                     : spdlog::error("{}", objection_);
 }
 
-const KeyEditions::Edition* KeyEditions::admit(const KeyedRequest& request, Instant now) {
+const KeyEditions::Edition* KeyEditions::admit(const KeyedRequest& request) {
   const auto is_present = [&](const auto& entry) {
     return entry.second.is_present && entry.second.use.service() == request.service;
   };
   const auto found =
       request.edition != 0 ? editions_.find(request.edition) : std::ranges::find_if(editions_, is_present);
   if (found == editions_.end() || found->second.conflicts) return nullptr;
-  found->second.in_use_until = now + kUseSpan;
+  found->second.was_used = true;
   return &found->second;
+}
+
+std::vector<std::uint64_t> KeyEditions::take_used() {
+  std::vector<std::uint64_t> used;
+  for (auto& [number, edition] : editions_) {
+    if (std::exchange(edition.was_used, false)) used.push_back(number);
+  }
+  return used;
+}
+
+void KeyEditions::note_use(std::uint64_t edition, Instant now) {
+  if (const auto found = editions_.find(edition); found != editions_.end())
+    found->second.in_use_until = now + kUseSpan;
 }
 
 std::vector<KeyUse> KeyEditions::in_use(Instant now) const {

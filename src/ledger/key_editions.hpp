@@ -1,4 +1,4 @@
-// A gateway's part in key_use.hpp. Each reload may bring a new edition of a service's settings, and a worker
+// A gateway's part in key_use.hpp. Each reload may bring a new edition of a service's settings, and a shard
 // goes on with the old one for requests that it has begun, or for all if the reload fails there. So a request
 // says by which it was read, and is judged by that.
 #pragma once
@@ -21,6 +21,7 @@ class KeyEditions {
     bool repeat_lost = false;
     bool is_present = false;
     bool conflicts = false;
+    bool was_used = false;
     Instant in_use_until;
   };
 
@@ -47,13 +48,17 @@ class KeyEditions {
   }
 
   /// Null if the request must be refused. An edition is never deleted.
-  const Edition* admit(const KeyedRequest& request, Instant now);
+  const Edition* admit(const KeyedRequest& request);
+  /// Those that have admitted a request since the last call. The supervisor notes the uses of all owners.
+  std::vector<std::uint64_t> take_used();
+  void note_use(std::uint64_t edition, Instant now);
   [[nodiscard]] std::vector<KeyUse> in_use(Instant now) const;
 
   /// Its secret enters the record only if the ledger has no keys, or an operator forces it.
   [[nodiscard]] bool is_in_doubt() const {
     return !editions_.empty() && record_.entries().empty() && evidence_ != Evidence::enough;
   }
+  [[nodiscard]] bool has_proof() const { return evidence_ == Evidence::enough; }
   [[nodiscard]] bool lacks_evidence() const { return is_in_doubt() && evidence_ == Evidence::lacking; }
   [[nodiscard]] bool has_other_secret() const;
   /// Why requests are refused under the present settings, or empty.

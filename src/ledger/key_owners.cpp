@@ -1,6 +1,7 @@
 #include "ledger/key_owners.hpp"
 
 #include "ledger/key_owners.pb.h"
+#include "mesh/run_id.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -10,9 +11,22 @@ constexpr Duration kLongestSilence = 10s;
 /// A run that has ended is told of for so long, to a gateway that was cut off at the time.
 constexpr Duration kRemembered = 1h;
 
+void advance(KeyOwners::Run& run, ipc::ShardId shard) {
+  if (run.generations.size() <= shard.index) run.generations.resize(shard.index + 1);
+  run.generations[shard.index] = std::max(run.generations[shard.index], shard.generation);
+}
+
 }  // namespace
 
-void KeyOwners::handle_session() {
+KeyOwners::KeyOwners(node::Node& node, Station& station) : node_(node), station_(station) {
+  runs_[node.mesh().run().value].gateway = node.self().name;
+}
+
+void KeyOwners::note_shard(ipc::ShardId shard) {
+  advance(runs_[node_.mesh().run().value], shard);
+}
+
+void KeyOwners::report_now() {
   next_report_ = {};
   tick(Clock::now());
 }
@@ -23,6 +37,8 @@ void KeyOwners::receive(std::string_view body) {
     Run& run = runs_[seen.run()];
     run.gateway = seen.gateway();
     run.heard = std::max(run.heard, Clock::now() - seen.silent_ms() * 1ms);
+    for (std::uint32_t index = 0; const std::uint32_t generation : seen.generations())
+      advance(run, {index++, generation});
   }
 }
 
@@ -53,6 +69,7 @@ void KeyOwners::tick(Instant now) {
     seen.set_run(number);
     seen.set_gateway(run.gateway);
     seen.set_silent_ms(std::max(now - run.seen, Duration()) / 1ms);
+    seen.mutable_generations()->Assign(run.generations.begin(), run.generations.end());
   }
   peers.pop_back();
   const std::string message = wrap(Kind::sightings, sightings);
@@ -61,26 +78,34 @@ void KeyOwners::tick(Instant now) {
   }
 }
 
-std::map<std::uint64_t, std::string> KeyOwners::live() const {
-  std::map<std::uint64_t, std::string> live{{node_.mesh().run().value, node_.self().name}};
+void KeyOwners::list_live(Briefing& briefing) const {
   for (const auto& [number, run] : runs_) {
-    if (is_live(number)) live[number] = run.gateway;
+    if (!is_live(number, run)) continue;
+    Briefing::Gateway& gateway = *briefing.add_gateways();
+    gateway.set_name(run.gateway);
+    gateway.set_run(number);
+    gateway.mutable_generations()->Assign(run.generations.begin(), run.generations.end());
   }
-  return live;
 }
 
-bool KeyOwners::is_live(std::uint64_t run) const {
-  if (run == node_.mesh().run().value) return true;
-  const Run* known = find(run);
-  if (known == nullptr) return false;
-  const mesh::Peer* peer = node_.mesh().find_peer(config::node_id(known->gateway));
-  return (peer != nullptr && peer->run.value == run) ||
-         (!known->is_over() && Clock::now() - known->heard < kLongestSilence);
+bool KeyOwners::is_live(std::uint64_t number, const Run& run) const {
+  if (number == node_.mesh().run().value) return true;
+  const mesh::Peer* peer = node_.mesh().find_peer(config::node_id(run.gateway));
+  return (peer != nullptr && peer->run.value == number) ||
+         (!run.is_over() && Clock::now() - run.heard < kLongestSilence);
 }
 
-const KeyOwners::Run* KeyOwners::find(std::uint64_t run) const {
-  const auto found = runs_.find(run);
-  return found == runs_.end() ? nullptr : &found->second;
+std::optional<std::string> KeyOwners::may_be_at(std::uint64_t owner) const {
+  for (const auto& [number, run] : runs_) {
+    if (const auto place = find_owner(owner, config::node_id(run.gateway), {number}, run.generations))
+      return place->has_ended || run.is_over() ? std::nullopt : std::optional(run.gateway);
+  }
+  // A run from before this one's time is over if its gateway is in another.
+  for (const config::Gateway* gateway : node_.config().gateways()) {
+    if (mesh::is_run_of(gateway->id, {owner}))
+      return station_.reachable(gateway->id) ? std::nullopt : std::optional(gateway->name);
+  }
+  return kUnknownGateway;
 }
 
 }  // namespace seawall::ledger

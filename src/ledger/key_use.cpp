@@ -5,9 +5,28 @@
 #include <algorithm>
 
 namespace seawall::ledger {
+namespace {
+
+config::Clients clients_in(const KeyUse& use) {
+  return {.service = use.service(),
+          .endpoint = use.endpoint(),
+          .hosts = {use.hosts().begin(), use.hosts().end()},
+          .others_hosts = {use.others_hosts().begin(), use.others_hosts().end()},
+          .unrelated_default = use.unrelated_default()};
+}
+
+}  // namespace
+
+void set_clients(KeyUse& use, const config::Clients& clients) {
+  use.set_service(clients.service);
+  use.set_endpoint(clients.endpoint);
+  use.mutable_hosts()->Assign(clients.hosts.begin(), clients.hosts.end());
+  use.mutable_others_hosts()->Assign(clients.others_hosts.begin(), clients.others_hosts.end());
+  use.set_unrelated_default(clients.unrelated_default);
+}
 
 bool has_same_clients(const KeyUse& one, const KeyUse& other) {
-  return one.service() == other.service() || one.endpoint() == other.endpoint();
+  return config::overlap(clients_in(one), clients_in(other));
 }
 
 const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use) {

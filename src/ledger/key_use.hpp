@@ -3,10 +3,12 @@
 // retention, and a gateway whose own way would miss some of those keys takes no keyed requests.
 #pragma once
 
+#include "config/clients.hpp"
 #include "ledger/key_use.pb.h"
 
 namespace seawall::ledger {
 
+void set_clients(KeyUse& use, const config::Clients& clients);
 bool has_same_clients(const KeyUse& one, const KeyUse& other);
 
 /// The entry whose keys `use` would take for new, or null.

@@ -53,7 +53,7 @@ Response KeyView::describe() const {
   }
   if (!finding_.majority_heard) return Response::error(503, kNoMajority);
   if (leading_ == nullptr) return Response::json({{"state", "unused"}});
-  const auto holder = gateway_.running_at(finding_.rivals);
+  const auto holder = gateway_.claimant().running_at(finding_.rivals);
   return Response::json(holder ? Json{{"state", "running"}, {"gateway", *holder}} : Json{{"state", "lost"}});
 }
 
@@ -74,7 +74,8 @@ std::optional<Response> KeyView::objection(const Resolution& resolution) const {
   const bool frees = resolution.state == State::released;
   if (is_answered() && !is_failure(status_) && (frees || (has_answer() && !leading_->is_supplied())))
     return conflict("the application has answered this request, and no error is stored for it");
-  if (const auto holder = is_answered() && !frees ? std::nullopt : gateway_.running_at(finding_.rivals))
+  if (const auto holder =
+          is_answered() && !frees ? std::nullopt : gateway_.claimant().running_at(finding_.rivals))
     return conflict(fmt::format("the request is still running at {}", *holder));
   const std::string danger = frees ? gateway_.who_may_send(finding_.rivals, resolution.stopped) : "";
   return danger.empty() ? std::nullopt : std::optional(conflict(danger));
@@ -87,13 +88,13 @@ void KeyView::apply(const Resolution& resolution) const {
     for (const Attempt& attempt : finding_.rivals) {
       const bool is_meant = &attempt == leading_ || (attempt.state == State::done &&
                                                      (leading_->is_supplied() || attempt.is_supplied()));
-      if (is_meant && !attempt.is_open()) gateway_.settle({attempt}, State::freed);
+      if (is_meant && !attempt.is_open()) gateway_.claimant().settle({attempt}, State::freed);
     }
     return gateway_.resolve(finding_.rivals, State::released);
   }
   if (resolution.state == State::answered || has_answer())
-    gateway_.settle({successor_of(finding_.rivals)}, resolution.state, resolution.answer);
-  gateway_.settle({*leading_}, has_answer() ? State::freed : State::done);
+    gateway_.claimant().settle({successor_of(finding_.rivals)}, resolution.state, resolution.answer);
+  gateway_.claimant().settle({*leading_}, has_answer() ? State::freed : State::done);
 }
 
 }  // namespace seawall::ledger

@@ -40,7 +40,7 @@ std::string context_of(const Key& key, std::string_view binding, bool is_compres
 
 }  // namespace
 
-Keyring::Keyring(const Secret& secret) {
+Keyring::Keyring(const Secret& secret) : secret_(secret) {
   if (sodium_init() < 0) throw Error("cannot initialise libsodium");
   crypto_kdf_derive_from_key(hash_secret_.data(), hash_secret_.size(), 1, "swledger", secret.data());
   crypto_kdf_derive_from_key(answer_secret_.data(), answer_secret_.size(), 2, "swledger", secret.data());

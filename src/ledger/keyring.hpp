@@ -20,6 +20,7 @@ class Keyring {
   /// From a file of 64 hex digits. Throws InputError.
   static Keyring load(const Path& file);
 
+  [[nodiscard]] const Secret& secret() const { return secret_; }
   /// Tells one secret from another, and shows nothing of it.
   [[nodiscard]] std::uint64_t fingerprint() const;
   [[nodiscard]] Key key_of(const KeyedRequest& request) const;
@@ -56,6 +57,7 @@ class Keyring {
   using Digest = std::array<std::uint8_t, 16>;
   [[nodiscard]] Digest hash(std::initializer_list<std::string_view> parts) const;
 
+  Secret secret_;
   Secret hash_secret_{};
   Secret answer_secret_{};
   Secret note_secret_{};

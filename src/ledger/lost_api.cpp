@@ -55,7 +55,7 @@ std::string_view why_not_lost(const GatewayEnd& gateway, const Finding& finding)
   if (leading != nullptr && !leading->is_open()) return "the application has answered this request";
   if (!finding.majority_heard) return kNoMajority;
   if (leading == nullptr) return "no request holds this key";
-  return gateway.running_at(finding.rivals) ? "the request is still running" : "";
+  return gateway.claimant().running_at(finding.rivals) ? "the request is still running" : "";
 }
 
 /// Whether one service has that name, and another had it before.
@@ -78,7 +78,8 @@ Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const A
   const std::set<std::string> silent = gateway.silent_owners(attempts);
   Json lost{{"id", id_of(attempt.key, attempts, !silent.empty()).to_string()},
             {"request", request_of(attempt)}};
-  if (const std::string origin = gateway.name_of(attempt.origin); !origin.empty()) lost["origin"] = origin;
+  if (const std::string origin = gateway.claimant().name_of(attempt.origin); !origin.empty())
+    lost["origin"] = origin;
   if (!silent.empty()) lost["may_be_sent_by"] = silent;
   if (const auto note = gateway.keyring().open_note(attempt.key, sealed_note)) {
     lost.update({{"time", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{note->unix_s}))},

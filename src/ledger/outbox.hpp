@@ -16,8 +16,9 @@ class Outbox {
   void add_ask(const Attempt& attempt, std::string_view note);
   void add_update(const Attempt& attempt, std::string_view answer);
 
-  /// Passes what was added to `send`, in wrapped batches of bounded size, as far as the window allows.
-  void flush(std::uint64_t owner_run, const std::function<void(std::string_view)>& send);
+  /// Passes what was added to `send`, in wrapped batches of bounded size, as far as the window allows. The
+  /// rest waits here, where it cannot overfill the session, or be lost with it.
+  void flush(std::uint64_t owner_run, size_t window_bytes, const std::function<void(std::string_view)>& send);
   void handle_reply(const ReplyHead& reply);
 
   /// Queues again the updates that the voter failed to store, or after a new session, all that it has not
@@ -27,16 +28,13 @@ class Outbox {
   /// The updates that the voter has yet to store.
   [[nodiscard]] std::string unstored() const;
 
-  /// The voter is so far behind that it should be given no new work.
-  [[nodiscard]] bool congested() const { return unconfirmed_bytes_ + queued_bytes_ > kCongestedBytes; }
+  [[nodiscard]] bool empty() const { return queue_.empty() && unconfirmed_.empty(); }
+  /// Sent or not.
+  [[nodiscard]] size_t unconfirmed_bytes() const { return unconfirmed_bytes_ + queued_bytes_; }
 
  private:
-  /// The rest waits here, where it cannot overfill the session, or be lost with it.
-  static constexpr size_t kWindowBytes = size_t{32} << 20;
-  static constexpr size_t kCongestedBytes = size_t{64} << 20;
-
   struct Queued {
-    std::string updates;
+    std::string message;  ///< Room for its head, and then its updates.
     std::string asks;
   };
 
@@ -53,6 +51,7 @@ class Outbox {
 
   std::deque<Queued> queue_;
   size_t queued_bytes_ = 0;
+  Queued spare_;  ///< The memory of earlier batches.
   std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Sent> unconfirmed_;
   size_t unconfirmed_bytes_ = 0;

@@ -5,6 +5,10 @@ namespace {
 
 constexpr Duration kRepeatPeriod = 1s;
 constexpr Duration kMaxQueueing = 1s;
+constexpr size_t kFullBatchClaims = 32;
+/// For each voter, over all owners of a gateway, and the least for one of them.
+constexpr size_t kMaxUnconfirmedBytes = 64 << 20;
+constexpr size_t kMinUnconfirmedBytes = 8 << 20;
 constexpr Duration kSlow = 750ms;
 /// After this, only votes that are already on their way are waited for. It outlasts the replacement of a
 /// voter that has died.
@@ -27,6 +31,11 @@ void learn(Finding& finding, Item rival) {
     finding.answer.clear();  // it has been set aside
   if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
     finding.answer = rival.blob;
+}
+
+/// Its answer may still be on its way to the voters that are to store it.
+bool is_just_answered(const Attempt& attempt) {
+  return attempt.state == State::answered_elsewhere && attempt.time_s < kClaimWindow / 1s;
 }
 
 /// Any order would do, so long as all owners use the same.
@@ -61,16 +70,22 @@ bool Owner::Poll::is_beaten(const History& history) const {
   });
 }
 
+Owner::Owner(std::uint64_t run, Links links, size_t owners)
+    : run_(run),
+      links_(std::move(links)),
+      max_unconfirmed_bytes_(std::max(kMaxUnconfirmedBytes / owners, kMinUnconfirmedBytes)),
+      throttle_(owners) {}
+
 void Owner::set_layout(Layout layout) {
   for (Range range = 0; range < kRangeCount; ++range) {
     if (layout.open_term(range).number != layout_.open_term(range).number) failing_.reset(range);
   }
   redirect_updates(std::exchange(layout_, std::move(layout)));
-  for (auto& [number, poll] : pending_) {
-    if (poll.ticket.attempt.stamp == layout_.open_term(poll.range()).number) continue;
+  pending_.for_each([this](std::uint64_t, Poll& poll) {
+    if (poll.ticket.attempt.stamp == layout_.open_term(poll.range()).number) return;
     enter_open_term(poll);
     ask_voters(poll);
-  }
+  });
 }
 
 // A voter that joins may have read the others' logs before an update on its way gets there, and nobody reads
@@ -110,10 +125,11 @@ void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
 
 void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
                   Answers answers) {
-  Poll& poll = pending_.try_emplace(pending_.end(), ++attempts_)->second;
-  poll.ticket.attempt = attempt;
+  Poll& poll = pending_.add();
+  poll.ticket = {attempt};
+  poll.finding = {};
   poll.ticket.attempt.owner_run = run_;
-  poll.ticket.attempt.number = attempts_;
+  poll.ticket.attempt.number = pending_.newest();
   poll.note = std::move(note);
   poll.began = now;
   poll.answers = answers;
@@ -121,6 +137,7 @@ void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding
   if (!poll.only_looks()) links_.on_attempt(poll.ticket.attempt);
   enter_open_term(poll);
   ask_voters(poll);
+  if (++unflushed_claims_ >= kFullBatchClaims) flush();
 }
 
 void Owner::enter_open_term(Poll& poll) {
@@ -130,8 +147,12 @@ void Owner::enter_open_term(Poll& poll) {
   for (const NodeId voter : layout_.voters(poll.range())) poll.ballots.push_back({{{voter}}});
 }
 
+bool Owner::congested(NodeId voter) {
+  return outboxes_[voter].unconfirmed_bytes() > max_unconfirmed_bytes_;
+}
+
 bool Owner::usable(NodeId voter) {
-  return links_.reachable(voter) && !outboxes_[voter].congested();
+  return links_.reachable(voter) && !congested(voter);
 }
 
 void Owner::ask_voters(Poll& poll) {
@@ -155,8 +176,7 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   update.request = Request::update;
   update.state = state;
   for (const NodeId voter : voters) {
-    if (!has(ticket.asked, voter) && (all_should_hear ? outboxes_[voter].congested() : !usable(voter)))
-      continue;
+    if (!has(ticket.asked, voter) && (all_should_hear ? congested(voter) : !usable(voter))) continue;
     outboxes_[voter].add_update(update, state == State::answered ? answer : "");
   }
 }
@@ -167,9 +187,8 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
   if (const auto outbox = outboxes_.find(from); outbox != outboxes_.end()) outbox->second.handle_reply(*head);
 
   while (const auto vote = take<Vote>(reply)) {
-    const auto found = pending_.find(vote->number);
-    Poll* poll = found != pending_.end() && found->second.ticket.attempt.stamp == vote->term ? &found->second
-                                                                                             : nullptr;
+    Poll* poll = pending_.find(vote->number);
+    if (poll != nullptr && poll->ticket.attempt.stamp != vote->term) poll = nullptr;
     bool has_outcome = false;
     std::uint32_t offered = 0;
     std::pair<std::uint64_t, std::uint64_t> backs;
@@ -218,14 +237,12 @@ bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
   if (is_claimed && heard && !poll.only_looks() && !poll.is_beaten(layout_.history(poll.range())))
     return !tired && !is_outranked(poll.ticket.attempt, poll.finding.rivals);
   // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
-  if ((is_claimed || (rival != nullptr && rival->state == State::answered_elsewhere)) &&
-      now - poll.began < kSlow)
-    return true;
+  if ((is_claimed || (rival != nullptr && is_just_answered(*rival))) && now - poll.began < kSlow) return true;
   return !tired && (heard ? rival == nullptr && !poll.only_looks() : !failing_[poll.range()]);
 }
 
 void Owner::review(std::uint64_t number, Instant now) {
-  Poll& poll = pending_.at(number);
+  Poll& poll = *pending_.find(number);
   const History& history = layout_.history(poll.range());
   const Attempt* rival = leading_attempt(poll.finding.rivals);
   const bool late = now - poll.began >= kClaimWindow;
@@ -241,19 +258,20 @@ void Owner::review(std::uint64_t number, Instant now) {
   if (heard || is_tired(poll, now)) failing_[poll.range()] = !heard;
   poll.finding.majority_heard = heard;
   if (now - poll.began >= kSlow && rival == nullptr) {
-    throttle_.on_slow(number, attempts_);
+    throttle_.on_slow(pending_.size(), number, pending_.newest());
   } else {
     throttle_.on_quick(pending_.size());
   }
   fetches_.end(number);
-  finish(std::move(pending_.extract(number).mapped()), won);
+  pending_.remove(number, [&](Poll& ended) { finish(ended, won); });
 }
 
-void Owner::finish(Poll poll, bool won) {
+void Owner::finish(Poll& poll, bool won) {
+  const OnFinding on_finding = std::exchange(poll.on_finding, nullptr);
   if (won) {
     won_.insert(poll.ticket.attempt.number);
     poll.finding.won = std::move(poll.ticket);
-    return poll.on_finding(std::move(poll.finding));
+    return on_finding(std::move(poll.finding));
   }
   if (!poll.only_looks()) {
     poll.finding.lingers = !can_release(poll.ticket);
@@ -264,13 +282,17 @@ void Owner::finish(Poll poll, bool won) {
       rival != nullptr && rival->state == State::claimed)
     std::ranges::sort(poll.finding.rivals, std::greater(), rank_of);
   // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
-  const bool may_come = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
-    return ballot.vote == Vote::Kind::abstain || ballot.shows_open || ballot.offered_bytes > 0;
+  const bool may_be_kept = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
+    return ballot.vote == Vote::Kind::abstain || ballot.offered_bytes > 0;
   });
+  const bool is_expected = std::ranges::any_of(poll.ballots, &Ballot::shows_open);
   for (Attempt& rival : poll.finding.rivals) {
-    if (rival.state == State::answered_elsewhere && !may_come) rival.state = State::done;
+    if (rival.state != State::answered_elsewhere || (is_expected && is_just_answered(rival))) continue;
+    // Its owner died before it had told them all, and the logs would take up to 15 s to.
+    if (is_expected) settle({rival}, rival.state);
+    if (!may_be_kept) rival.state = State::done;
   }
-  poll.on_finding(std::move(poll.finding));
+  on_finding(std::move(poll.finding));
 }
 
 void Owner::start_queued(Instant now) {
@@ -302,7 +324,7 @@ Owner::Ballot* Owner::nearest_offer(Poll& poll) const {
 // A fetch is the same ask again, with no limit on the answer.
 void Owner::start_fetches() {
   while (const auto number = fetches_.take_next()) {
-    Poll& poll = pending_.at(*number);
+    Poll& poll = *pending_.find(*number);
     Ballot* offer = nearest_offer(poll);
     if (offer == nullptr) continue;
     offer->awaited = true;
@@ -320,27 +342,23 @@ void Owner::repair(const Poll& poll) {
 
 void Owner::handle_session(NodeId voter) {
   if (const auto outbox = outboxes_.find(voter); outbox != outboxes_.end()) outbox->second.repeat_all();
-  for (auto& [number, poll] : pending_) {
+  pending_.for_each([&](std::uint64_t number, Poll& poll) {
     for (Ballot& ballot : poll.ballots) ballot.awaited &= ballot.voter.member.node != voter;
     if (fetches_.source_of(number) == voter) fetches_.end(number);
-  }
+  });
 }
 
 void Owner::tick(Instant now) {
   ticks_cut_off_ = links_.reaches_most_seats() ? 0 : ticks_cut_off_ + 1;
   // Callbacks may start attempts, which wait for the next tick.
-  const std::uint64_t last = attempts_;
-  for (auto next = pending_.begin(); next != pending_.end() && next->first <= last;) {
-    const std::uint64_t number = (next++)->first;
+  pending_.for_each([&](std::uint64_t number, Poll& poll) {
     if (const auto source = fetches_.source_of(number); source && !links_.reachable(*source))
       fetches_.end(number);
     review(number, now);
-    const auto poll = pending_.find(number);
-    if (poll == pending_.end() || awaits_votes(poll->second) || nearest_offer(poll->second) != nullptr)
-      continue;
-    repair(poll->second);
-    ask_voters(poll->second);
-  }
+    if (pending_.find(number) == nullptr || awaits_votes(poll) || nearest_offer(poll) != nullptr) return;
+    repair(poll);
+    ask_voters(poll);
+  });
   start_fetches();
   start_queued(now);
   if (now < next_repeat_) return;
@@ -349,8 +367,10 @@ void Owner::tick(Instant now) {
 }
 
 void Owner::flush() {
+  unflushed_claims_ = 0;
   for (auto& [voter, outbox] : outboxes_)
-    outbox.flush(run_, [&](std::string_view message) { links_.send(voter, message); });
+    outbox.flush(run_, max_unconfirmed_bytes_ / 2,
+                 [&](std::string_view message) { links_.send(voter, message); });
 }
 
 bool Owner::has_unstored_updates() const {
@@ -366,6 +386,10 @@ bool Owner::has_unstored_updates() const {
       return update.second.contains(voter) || !links_.reachable(voter);
     });
   });
+}
+
+bool Owner::is_idle() const {
+  return pending() == 0 && std::ranges::all_of(outboxes_, [](const auto& one) { return one.second.empty(); });
 }
 
 bool Owner::can_release(const Ticket& ticket) const {

@@ -1,8 +1,9 @@
-// The asking end of the claim protocol (models/claim.pml). The gateway that has a request owns its attempt:
+// The asking end of the claim protocol (models/claim.pml). The process that has a request owns its attempt:
 // it asks the key's voters all at once, may send the request when enough have said yes, and is the only one
 // that can release the attempt, since only it knows that nothing was sent.
 //
-// It has no sockets or clock. Call flush() after any other call, and tick() every kOwnerTick.
+// It has no sockets or clock. Call flush() within flush_period() of any other call, and tick() every
+// kOwnerTick.
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
@@ -12,12 +13,20 @@
 #include "base/time.hpp"
 #include "ledger/fetches.hpp"
 #include "ledger/layout.hpp"
+#include "ledger/numbered.hpp"
 #include "ledger/outbox.hpp"
 #include "ledger/throttle.hpp"
 
 namespace seawall::ledger {
 
 constexpr Duration kOwnerTick = 100ms;
+/// Under load, all of this long goes to each voter as one batch, unless that fills sooner.
+constexpr Duration kOwnerFlush = 2ms;
+/// With many owners in the mesh it is longer, so that a voter gets at most about 25,000 batches a second.
+/// Each costs it as much as three claims, and it cannot keep up with 100,000 (journal/ledger-under-load.md).
+constexpr Duration flush_period(size_t owners_in_mesh) {
+  return std::clamp<Duration>(owners_in_mesh * 40us, kOwnerFlush, 20ms);
+}
 /// Votes that are on their way are waited for this long.
 constexpr Duration kClaimWindow = 6s;
 
@@ -56,7 +65,8 @@ class Owner {
     std::function<bool()> reaches_most_seats = [] { return true; };
   };
 
-  Owner(std::uint64_t run, Links links) : run_(run), links_(std::move(links)) {}
+  /// `run` names it, and is never used again. It is one of `owners` at its gateway, which share some limits.
+  Owner(std::uint64_t run, Links links, size_t owners = 1);
   /// Claims whose term has closed are asked again in the new one.
   void set_layout(Layout layout);
 
@@ -75,12 +85,14 @@ class Owner {
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] size_t pending() const { return pending_.size() + queue_.size(); }
+  /// It then needs no tick.
+  [[nodiscard]] bool is_idle() const;
   [[nodiscard]] Duration lag(Instant now) const {
     return queue_.empty() ? Duration() : now - queue_.front().since;
   }
   /// Whether an attempt of this run has yet to be settled.
   [[nodiscard]] bool is_open(std::uint64_t number) const {
-    return won_.contains(number) || pending_.contains(number);
+    return won_.contains(number) || pending_.find(number) != nullptr;
   }
   /// Whether some outcome or release is on the disk of no voter within reach.
   [[nodiscard]] bool has_unstored_updates() const;
@@ -127,12 +139,13 @@ class Owner {
   void enter_open_term(Poll& poll);
   void ask_voters(Poll& poll);
   void redirect_updates(const Layout& earlier);
+  [[nodiscard]] bool congested(NodeId voter);
   [[nodiscard]] bool usable(NodeId voter);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
   [[nodiscard]] bool is_tired(const Poll& poll, Instant now) const;
   [[nodiscard]] bool should_wait(const Poll& poll, bool heard, Instant now) const;
   void review(std::uint64_t number, Instant now);
-  void finish(Poll poll, bool won);
+  void finish(Poll& poll, bool won);
   void repair(const Poll& poll);
   void start_queued(Instant now);
   [[nodiscard]] Ballot* nearest_offer(Poll& poll) const;
@@ -141,8 +154,9 @@ class Owner {
   std::uint64_t run_;
   Links links_;
   Layout layout_;
-  std::uint64_t attempts_ = 0;
-  std::map<std::uint64_t, Poll> pending_;  ///< By attempt number.
+  size_t max_unconfirmed_bytes_;  ///< A voter that is further behind is given no new work.
+  size_t unflushed_claims_ = 0;
+  Numbered<Poll> pending_;  ///< By attempt number.
   absl::flat_hash_set<std::uint64_t> won_;
   std::map<NodeId, Outbox> outboxes_;
   RangeSet failing_;  ///< Their last claim found no majority, so the next does not wait for one.

@@ -53,7 +53,7 @@ void Receipts::send(Letters letters, Instant now) {
       reach_ = *parse<Reach>(envelope.body);
       while (!held_.empty() && run_of(reach_) != earlier_run) give_up_first();
       ++serial_;
-      has_claims = reach_.wants_receipt();
+      has_claims = are_needed_ && reach_.wants_receipt();
       if (!has_claims) continue;
       want_receipt(now);
       tell(asked_first_, true);

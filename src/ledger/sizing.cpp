@@ -10,7 +10,7 @@ namespace {
 constexpr double kDiskBytesPerKey = 220;
 /// Its filter bits, also while their file is merged or partly expired.
 constexpr double kMemoryBytesPerKey = 3.5;
-constexpr double kMemtableBytes = 350e6;
+constexpr double kMemtableBytes = 400e6;
 /// At a low rate the memtables hold two generations, which end at least 32 times in the answers' retention.
 constexpr double kMemtableBytesPerKey = 250.0 * 2 / 32;
 

@@ -72,19 +72,17 @@ Station::Station(node::Node& node, Handlers handlers)
       authority_(node.authority()),
       receipts_(node.self().id, secret_number(),
                 {.round_trip = [&node](NodeId id) { return round_trip_to(node.mesh().find_peer(id)); },
-                 .send = std::bind_front(&Station::send, this)}),
+                 .send = std::bind_front(&Station::send_for_voter, this)}),
       reporter_(node.loop(), 100ms, [this](Instant now) { report(now); }) {
   load_roster();
   if (node.self().role == Role::controller) keeper_.emplace(node);
-  for (const mesh::Topic topic : {mesh::Topic::ledger, mesh::Topic::ledger_log}) {
-    node.mesh().on_receive(topic, [this](const mesh::Peer& from, ByteView bytes) {
-      const auto envelope = unwrap(as_text(bytes));
-      const bool is_from_keeper = from.role == Role::site && envelope &&
-                                  (envelope->kind == Kind::reaches || envelope->kind == Kind::receipt);
-      if (from.role == Role::gateway || from.role == Role::controller || is_from_keeper)
-        receive(from.id, as_text(bytes));
-    });
-  }
+  node.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer& from, ByteView bytes) {
+    const auto envelope = unwrap(as_text(bytes));
+    const bool is_from_keeper = from.role == Role::site && envelope &&
+                                (envelope->kind == Kind::reaches || envelope->kind == Kind::receipt);
+    if (from.role == Role::gateway || from.role == Role::controller || is_from_keeper)
+      receive(from, as_text(bytes));
+  });
   node.mesh().on_session([this](const mesh::Peer& peer) { handle_session(peer); });
   node.add_need("its part of the ledger", [this] {
     const http::Json voter = status();
@@ -117,26 +115,28 @@ bool Station::reachable(NodeId id) const {
   return id == node_.self().id || (peer != nullptr && peer->reachable);
 }
 
-void Station::send(NodeId to, std::string_view bytes) {
-  if (to == node_.self().id) return receive(to, bytes);
-  const bool is_page = unwrap(bytes)->kind == Kind::page;
-  node_.mesh().send_message(to, is_page ? mesh::Topic::ledger_log : mesh::Topic::ledger, as_bytes(bytes));
+void Station::send(mesh::Address to, std::string_view bytes) {
+  const mesh::Peer self{.id = node_.self().id, .role = node_.self().role};
+  if (to == self.address()) return receive(self, bytes);
+  node_.mesh().send_message(to, mesh::Topic::ledger, as_bytes(bytes));
 }
 
-void Station::receive(NodeId from, std::string_view bytes) {
+void Station::send_for_voter(NodeId to, std::string_view bytes) {
+  unwrap(bytes)->kind == Kind::reach ? send(to, bytes) : voter_->release({to, std::string(bytes)});
+}
+
+void Station::receive(const mesh::Peer& from, std::string_view bytes) {
   const auto envelope = unwrap(bytes);
   if (!envelope) return;
   const Kind kind = envelope->kind;
-  if (kind == Kind::batch || kind == Kind::pull || kind == Kind::page || kind == Kind::survey) {
-    if (voter_) voter_->deliver(from, bytes);
-  } else if (kind == Kind::reaches) {
-    if (voter_) voter_->deliver(from, bytes);
-    if (!voter_) early_reaches_[from] = bytes;
+  if (kind == Kind::reaches) {
+    if (voter_) voter_->deliver_reaches(from.id, bytes);
+    if (!voter_) early_reaches_[from.id] = bytes;
     if (keeper_) handlers_.on_message(from, *envelope);
   } else if (kind == Kind::reach) {
-    if (keeper_) keeper_->receive(from, envelope->body);
+    if (keeper_) keeper_->receive(from.id, envelope->body);
   } else if (kind == Kind::receipt) {
-    receipts_.handle_receipt(from, envelope->body);
+    receipts_.handle_receipt(from.id, envelope->body);
   } else if (kind == Kind::roster) {
     if (const auto roster = parse<Roster>(envelope->body)) follow(*roster);
   } else if (handlers_.on_message) {
@@ -150,12 +150,10 @@ void Station::handle_session(const mesh::Peer& peer) {
   if (peer.role == Role::site) return;
   send(peer.id, wrap(Kind::roster, roster_));
   next_report_ = {};
-  if (voter_) voter_->deliver(peer.id, {});
   if (handlers_.on_session) handlers_.on_session(peer.id);
 }
 
-// Everyone hands it on before acting on it. So it is ahead of every ask and vote that needs it, and a
-// controller that dies in mid-announcement splits nobody.
+// Everyone hands it on, so a controller that dies in mid-announcement splits nobody.
 void Station::follow(const Roster& roster) {
   if (roster.version() <= roster_.version()) return;
   const bool is_outdated =
@@ -181,30 +179,34 @@ void Station::seat_voter() {
   const NodeId self = node_.self().id;
   const Roster wish = roster_of(node_.config());
   wish_ = hash_of(wish);
-  const config::LedgerSettings& settings = node_.config().ledger;
   const bool is_needed = node_.self().role == Role::gateway || roster_.controllers_leaving() ||
                          Seats(with_nodes_of(wish, roster_)).nodes().contains(self) ||
                          Seats(roster_).nodes().contains(self) || Layout(roster_).all_voters().contains(self);
-  if (is_needed && !voter_) {
-    const auto send_all =
-        lifetime_.guard([this](Letters letters) { receipts_.send(std::move(letters), Clock::now()); });
-    const auto send_from_loop = [&loop = node_.loop(), send_all](Letters letters) {
-      seawall::post(loop,
-                    [send = send_all, letters = std::move(letters)]() mutable { send(std::move(letters)); });
-    };
-    const bool has_copies = Seats(roster_.version() > 0 ? roster_ : unproven_).count() > 1;
-    BookmarkFile bookmark(node_.directories().runtime / "ledger-bookmark");
-    // With an older roster, that run could vote in a term that it has been seen to leave.
-    if (bookmark.last().roster_version > roster_.version()) bookmark.write({});
-    voter_.emplace(self, node_.directories().state / "ledger", has_copies, settings, send_from_loop,
-                   std::move(bookmark));
-    if (keeper_) voter_->deliver(self, keeper_->message());
-    for (const auto& [keeper, reaches] : std::exchange(early_reaches_, {})) voter_->deliver(keeper, reaches);
-  }
+  if (is_needed && !voter_) start_voter();
   if (!voter_) return;
   receipts_.configure(nodes_in(node_.config()), Layout(roster_));
-  voter_->configure(settings, receipts_.are_needed());
-  voter_->deliver(self, wrap(Kind::roster, roster_));
+  voter_->configure(node_.config().ledger, {receipts_.are_needed(), roster_.version()});
+  voter_->follow(roster_);
+}
+
+void Station::start_voter() {
+  const auto on_loop = [this](auto handler) {
+    return [&loop = node_.loop(), guarded = lifetime_.guard(handler)](auto value) {
+      seawall::post(loop, [call = guarded, value = std::move(value)]() mutable { call(std::move(value)); });
+    };
+  };
+  VoterLane::Handlers handlers{
+      .on_roster = on_loop([this](const Roster& roster) { follow(roster); }),
+      .on_reach = on_loop([this](Letters letters) { receipts_.send(std::move(letters), Clock::now()); })};
+  const bool has_copies = Seats(roster_.version() > 0 ? roster_ : unproven_).count() > 1;
+  BookmarkFile bookmark(node_.directories().runtime / "ledger-bookmark");
+  // With an older roster, that run could vote in a term that it has been seen to leave.
+  if (bookmark.last().roster_version > roster_.version()) bookmark.write({});
+  voter_.emplace(node_.lanes().open_lane(mesh::kVoterLane), node_.directories().state / "ledger", has_copies,
+                 node_.config().ledger, std::move(handlers), roster_, std::move(bookmark));
+  if (keeper_) voter_->deliver_reaches(node_.self().id, keeper_->message());
+  for (const auto& [keeper, reaches] : std::exchange(early_reaches_, {}))
+    voter_->deliver_reaches(keeper, reaches);
 }
 
 void Station::report(Instant now) {

@@ -5,7 +5,7 @@
 #include "base/thread_pool.hpp"
 #include "ledger/keeper.hpp"
 #include "ledger/receipts.hpp"
-#include "ledger/voter_thread.hpp"
+#include "ledger/voter_lane.hpp"
 #include "node/node.hpp"
 
 namespace seawall::ledger {
@@ -13,7 +13,7 @@ namespace seawall::ledger {
 class Station {
  public:
   struct Handlers {
-    std::function<void(NodeId from, const Envelope&)> on_message;  ///< Those that are not for the voter.
+    std::function<void(const mesh::Peer& from, const Envelope&)> on_message;
     std::function<void(NodeId peer)> on_session;
     std::function<void()> on_roster;         ///< When it changes.
     std::function<void(Health&)> on_report;  ///< May add to what the controllers are told.
@@ -22,7 +22,7 @@ class Station {
   Station(node::Node& node, Handlers handlers);
 
   /// Sends a wrapped message, which may be to this node itself.
-  void send(NodeId to, std::string_view bytes);
+  void send(mesh::Address to, std::string_view bytes);
   [[nodiscard]] bool reachable(NodeId id) const;
   /// Takes it up if it is newer.
   void follow(const Roster& roster);
@@ -36,9 +36,11 @@ class Station {
   [[nodiscard]] http::Json status() const;
 
  private:
-  void receive(NodeId from, std::string_view bytes);
+  void receive(const mesh::Peer& from, std::string_view bytes);
+  void send_for_voter(NodeId to, std::string_view bytes);
   void handle_session(const mesh::Peer& peer);
   void load_roster();
+  void start_voter();
   void seat_voter();
   void report(Instant now);
   void collect(node::Metrics& metrics) const;
@@ -59,7 +61,7 @@ class Station {
   std::string reported_;
   Instant next_report_;
   Lifetime lifetime_;
-  std::optional<VoterThread> voter_;
+  std::optional<VoterLane> voter_;
   ThreadPool saver_{node_.loop(), 1};
   Ticker reporter_;
 };

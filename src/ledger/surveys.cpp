@@ -8,7 +8,7 @@ void Surveys::ask(Survey survey, const std::set<NodeId>& voters, Instant now, On
   survey.set_id(++asked_);
   pending_[asked_] = {
       survey.limit(), now + kPatience, {.unheard = {voters.begin(), voters.end()}}, std::move(on_result)};
-  for (const NodeId voter : voters) station_.send(voter, wrap(Kind::survey, survey));
+  for (const NodeId voter : voters) station_.send({voter, mesh::kVoterLane}, wrap(Kind::survey, survey));
 }
 
 void Surveys::receive(NodeId from, std::string_view body) {

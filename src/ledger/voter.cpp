@@ -1,5 +1,6 @@
 #include "ledger/voter.hpp"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 namespace seawall::ledger {
@@ -10,10 +11,12 @@ constexpr Duration kReopenPause = 1s;
 /// As a keeper. What takes the place of a failed disk may be an old copy.
 constexpr NodeId kOwnMemory{0};
 constexpr int kPrefetchDistance = 8;
+constexpr size_t kUsualReplyBytes = 256;
 constexpr std::uint32_t kMaxSurveyKeys = 10'000;
 
 std::string begin_reply(const BatchHead& batch, std::uint64_t run) {
   std::string reply = header_for(Kind::reply);
+  reply.reserve(kUsualReplyBytes);
   put(reply, ReplyHead{batch, run});
   return reply;
 }
@@ -32,6 +35,16 @@ Head::Progress without_answers(Head::Progress progress) {
   return progress;
 }
 
+/// Turns a reply whose commit has failed into abstentions.
+std::string withdraw_votes(std::string_view reply) {
+  std::string withdrawn = begin_reply(take<ReplyHead>(reply)->batch, 0);
+  while (const auto vote = take<Vote>(reply)) {
+    put(withdrawn, Vote{vote->number, vote->term});
+    for (std::uint32_t rival = 0; rival < vote->rivals; ++rival) take_item(reply);
+  }
+  return withdrawn;
+}
+
 }  // namespace
 
 Voter::Run::Run(Member fresh, storage::Store& store, const Settings& settings, Instant now)
@@ -48,9 +61,9 @@ Voter::Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings se
       settings_(std::move(settings)),
       aged_until_(settings_.earlier.roster_version) {}
 
-Letters Voter::step(const Letters& inputs, Instant now) {
+Letters Voter::step(const std::vector<LetterView>& inputs, Instant now, bool more_follows) {
   next_step_ = now + kTick;
-  has_claimed_ = false;
+  if (held_.empty()) has_claimed_ = false;
   take_reaches(inputs);
   try {
     if (!run_ && now >= next_open_) {
@@ -64,7 +77,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
       run_->follower.set_layout(layout_);
     }
     if (run_) check_reaches();
-    if (run_) return work(inputs, now);
+    if (run_) return work(inputs, now, more_follows);
   } catch (const DiskError& error) {
     if (run_) unchecked_.try_emplace(kOwnMemory, run_->book.reach());
     run_.reset();
@@ -75,7 +88,7 @@ Letters Voter::step(const Letters& inputs, Instant now) {
   return abstain(inputs);
 }
 
-void Voter::take_reaches(const Letters& inputs) {
+void Voter::take_reaches(std::span<const LetterView> inputs) {
   for (const auto& [from, bytes] : inputs) {
     const auto envelope = unwrap(bytes);
     const auto kept =
@@ -92,6 +105,7 @@ void Voter::take_reaches(const Letters& inputs) {
 void Voter::check_reaches() {
   const auto is_beyond = [&](const auto& kept) { return run_->book.falls_short_of(kept.second); };
   if (const auto beyond = std::ranges::find_if(unchecked_, is_beyond); beyond != unchecked_.end()) {
+    run_->book.finish_commit();
     run_->book.disown_past(beyond->second);
     run_->book.commit();
     run_.reset();
@@ -102,7 +116,7 @@ void Voter::check_reaches() {
 
 // Pages are made after the commit, and name the term that we are in by then. So a vote is either in the log
 // that a reader is given, or it is cast in that term or a later one.
-Letters Voter::work(const Letters& inputs, Instant now) {
+Letters Voter::work(std::span<const LetterView> inputs, Instant now, bool more_follows) {
   auto& [book, misses_answers, self, follower, server] = *run_;
   book.set_time(now);
   book.set_retention(settings_.retention);
@@ -110,13 +124,17 @@ Letters Voter::work(const Letters& inputs, Instant now) {
   follower.set_answer_retention(std::min(settings_.answer_retention, settings_.retention));
   full_ = !store_.has_room();
   Letters outputs;
+  outputs.reserve(inputs.size());
+  ahead_ = {.letters = inputs};
+  for (int i = 0; i < kPrefetchDistance; ++i) prefetch_ahead();
   for (const auto& [from, bytes] : inputs) {
     if (bytes.empty()) follower.handle_session(from);
     if (const auto envelope = unwrap(bytes)) handle(from, *envelope, outputs, now);
   }
   if (book.head_is_due()) book.rewrite_open_keys(follower.complete());
   if (follower.has_advanced() || book.head_is_due()) book.set_progress(follower.save());
-  book.commit();
+  book.finish_commit();
+  more_follows ? book.start_commit() : book.commit();
   disk_error_.clear();
   failing_since_.reset();
 
@@ -125,11 +143,18 @@ Letters Voter::work(const Letters& inputs, Instant now) {
     for (const auto& [to, pull] : follower.poll(now)) outputs.push_back({to, wrap(Kind::pull, pull)});
   }
   next_step_ = std::clamp(server.next_page(), now, next_step_);
+  if (more_follows) return std::exchange(held_, std::move(outputs));
+  outputs.insert(outputs.begin(), std::move_iterator(held_.begin()), std::move_iterator(held_.end()));
+  held_.clear();
   return outputs;
 }
 
-Letters Voter::abstain(const Letters& inputs) {
+Letters Voter::abstain(std::span<const LetterView> inputs) {
   Letters outputs;
+  for (const auto& [to, bytes] : std::exchange(held_, {})) {
+    const Envelope envelope = *unwrap(bytes);
+    if (envelope.kind == Kind::reply) outputs.push_back({to, withdraw_votes(envelope.body)});
+  }
   for (const auto& [from, bytes] : inputs) {
     auto envelope = unwrap(bytes);
     if (envelope && envelope->kind == Kind::roster) take_roster(envelope->body);
@@ -155,21 +180,7 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
   } else if (envelope.kind == Kind::page) {
     const auto page = parse<Page>(envelope.body);
     if (!page) return;
-    Follower::Wants wants;
-    for_each_item(page->attempts(), [&](const Item& item) {
-      run_->book.apply(item.attempt, item.blob, Via::log);
-      ++copied_records_;
-      if (!specimen_ && !item.blob.empty())
-        specimen_ = std::make_shared<Book::Specimen>(Book::Specimen{item.attempt, std::string(item.blob)});
-      // It costs a read, so a voter checks its own only if it has lost some, or will have the last copy.
-      if (item.attempt.state == State::answered &&
-          (run_->misses_answers || layout_.open_term(range_of(item.attempt.key)).quorum == 1))
-        run_->book.restore_answer(item.attempt, item.blob);
-      if (item.attempt.state == State::answered_elsewhere &&
-          run_->book.state_of(item.attempt) == State::answered_elsewhere)
-        wants.emplace_back(range_of(item.attempt.key), item.attempt.stamp);
-    });
-    run_->follower.handle_page(from, *page, wants, now);
+    run_->follower.handle_page(from, *page, copy_page(page->attempts()), now);
   } else if (envelope.kind == Kind::survey) {
     if (const auto survey = parse<Survey>(envelope.body))
       outputs.push_back({from, wrap(Kind::survey_reply, answer_survey(*survey))});
@@ -207,33 +218,63 @@ std::optional<Reach> Voter::reach() const {
   return reach;
 }
 
-// The index is far larger than any cache, so it is asked for each key a little ahead of the need.
-void Voter::for_each_item(std::string_view items, const std::function<void(Item&)>& use) {
+Follower::Wants Voter::copy_page(std::string_view items) {
+  Follower::Wants wants;
   std::string_view ahead = items;
   const auto prefetch = [&] {
     if (const auto item = take_item(ahead)) run_->book.prefetch(item->attempt.key);
   };
   for (int i = 0; i < kPrefetchDistance; ++i) prefetch();
-  while (auto item = take_item(items)) {
+  for (; const auto item = take_item(items); ++copied_records_) {
     prefetch();
-    use(*item);
+    run_->book.apply(item->attempt, item->blob, Via::log);
+    if (!specimen_ && !item->blob.empty())
+      specimen_ = std::make_shared<Book::Specimen>(Book::Specimen{item->attempt, std::string(item->blob)});
+    // It costs a read, so a voter checks its own only if it has lost some, or will have the last copy.
+    if (item->attempt.state == State::answered &&
+        (run_->misses_answers || layout_.open_term(range_of(item->attempt.key)).quorum == 1))
+      run_->book.restore_answer(item->attempt, item->blob);
+    if (item->attempt.state == State::answered_elsewhere &&
+        run_->book.state_of(item->attempt) == State::answered_elsewhere)
+      wants.emplace_back(range_of(item->attempt.key), item->attempt.stamp);
   }
+  return wants;
+}
+
+// The index is far larger than any cache, so it is asked for each key a little ahead of the need. A batch may
+// have only one key, so this runs on into those that follow.
+void Voter::prefetch_ahead() {
+  auto& [items, letters] = ahead_;
+  std::optional<Item> item = take_item(items);
+  for (; !item && !letters.empty(); letters = letters.subspan(1)) {
+    auto envelope = unwrap(letters.front().bytes);
+    items =
+        envelope && envelope->kind == Kind::batch && take<BatchHead>(envelope->body) ? envelope->body : "";
+    item = take_item(items);
+  }
+  if (!item) return;
+  run_->book.prefetch(item->attempt.key, item->attempt.request == Request::update);
+  for (const size_t line : {0, 64, 128}) __builtin_prefetch(items.data() + std::min(line, items.size()));
 }
 
 void Voter::answer_batch(NodeId from, std::string_view batch, Letters& outputs) {
-  const Letter empty{from, begin_reply(*take<BatchHead>(batch), run_->self.run)};
-  outputs.push_back(empty);
-  for_each_item(batch, [&](Item& item) {
-    if (item.attempt.request != Request::update) {
-      if (outputs.back().bytes.size() > kMessageBytes) outputs.push_back(empty);
-      return cast_vote(item, outputs.back().bytes);
+  const BatchHead head = *take<BatchHead>(batch);
+  outputs.push_back({from, begin_reply(head, run_->self.run)});
+  while (auto item = take_item(batch)) {
+    prefetch_ahead();
+    Attempt& attempt = item->attempt;
+    if (attempt.request != Request::update) {
+      if (outputs.back().bytes.size() > kMessageBytes)
+        outputs.push_back({from, begin_reply(head, run_->self.run)});
+      cast_vote(*item, outputs.back().bytes);
+      continue;
     }
     // The reserve is for finishing its own claims. The releases of those that it refuses would use it up.
-    if (full_ && !run_->book.state_of(item.attempt)) return;
-    item.attempt.time_s = 0;
-    item.attempt.stamp = layout_.open_term(range_of(item.attempt.key)).number;
-    run_->book.apply(item.attempt, item.blob, Via::owner);
-  });
+    if (full_ && !run_->book.state_of(attempt)) continue;
+    attempt.time_s = 0;
+    attempt.stamp = layout_.open_term(range_of(attempt.key)).number;
+    run_->book.apply(attempt, item->blob, Via::owner);
+  }
 }
 
 void Voter::cast_vote(const Item& ask, std::string& reply) {
@@ -288,10 +329,10 @@ Vote::Kind Voter::decide(const Item& ask, const Attempts& rivals, bool is_over) 
 SurveyReply Voter::answer_survey(const Survey& survey) {
   Book& book = run_->book;
   const std::optional<Key> after = parse_key(survey.after());
+  const absl::flat_hash_set<std::uint64_t> live(survey.live_runs().begin(), survey.live_runs().end());
   std::vector<Key> keys;
   for (const auto& [key, open] : book.open_keys()) {
-    if (key > after && run_->follower.ranges()[range_of(key)] &&
-        std::ranges::count(survey.live_runs(), open.owner_run) == 0)
+    if (key > after && run_->follower.ranges()[range_of(key)] && !live.contains(open.owner_run))
       keys.push_back(key);
   }
   std::ranges::sort(keys);

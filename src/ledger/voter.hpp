@@ -8,17 +8,11 @@
 
 #include "base/random.hpp"
 #include "ledger/bookmark.hpp"
+#include "ledger/letter.hpp"
 #include "ledger/log_server.hpp"
 #include "ledger/wire.hpp"
 
 namespace seawall::ledger {
-
-/// A wrapped message, and whom it is from or for. An empty one says that a new session has begun.
-struct Letter {
-  NodeId peer;
-  std::string bytes;
-};
-using Letters = std::vector<Letter>;
 
 class Voter {
  public:
@@ -52,7 +46,7 @@ class Voter {
     /// From its disk when that was opened, or else the first that it copied. Or null.
     std::shared_ptr<const Book::Specimen> specimen;
     /// The keys of its ranges that have an open attempt, by the owner's run. Under 0 are those known as lost.
-    std::map<std::uint64_t, size_t> open_keys;
+    absl::flat_hash_map<std::uint64_t, size_t> open_keys;
   };
 
   /// `seed` is random, and new for each Voter.
@@ -61,7 +55,9 @@ class Voter {
   Voter& operator=(const Voter&) = delete;
 
   /// All inputs share one commit. `now` is read after they arrived. Rosters are among them, in their turn.
-  Letters step(const Letters& inputs, Instant now);
+  /// If `more_follows`, the commit is written while the next step works, which then returns this one's
+  /// letters.
+  Letters step(const std::vector<LetterView>& inputs, Instant now, bool more_follows = false);
   [[nodiscard]] Instant next_step() const { return next_step_; }
   void set_retention(Duration keys, Duration answers) {
     settings_.retention = keys;
@@ -71,7 +67,7 @@ class Voter {
   /// How far its log had got at the last step, if its disk is open and it has a roster.
   [[nodiscard]] std::optional<Reach> reach() const;
   [[nodiscard]] Bookmark bookmark() const;
-  /// Whether the last step voted for a claim.
+  /// Whether the last step voted for a claim, or one whose letters were held for it.
   [[nodiscard]] bool has_claimed() const { return has_claimed_; }
 
  private:
@@ -86,13 +82,20 @@ class Voter {
     LogServer server;
   };
 
-  Letters work(const Letters& inputs, Instant now);
-  Letters abstain(const Letters& inputs);
+  /// The items of a step whose keys have yet to be prefetched.
+  struct Lookahead {
+    std::string_view items;
+    std::span<const LetterView> letters;
+  };
+
+  Letters work(std::span<const LetterView> inputs, Instant now, bool more_follows);
+  Letters abstain(std::span<const LetterView> inputs);
   void handle(NodeId from, const Envelope& envelope, Letters& outputs, Instant now);
   void take_roster(std::string_view body);
-  void take_reaches(const Letters& inputs);
+  void take_reaches(std::span<const LetterView> inputs);
   void check_reaches();
-  void for_each_item(std::string_view items, const std::function<void(Item&)>& use);
+  Follower::Wants copy_page(std::string_view items);
+  void prefetch_ahead();
   void answer_batch(NodeId from, std::string_view batch, Letters& outputs);
   void cast_vote(const Item& ask, std::string& reply);
   Vote::Kind decide(const Item& ask, const Attempts& rivals, bool is_over);
@@ -118,6 +121,8 @@ class Voter {
   std::uint64_t copied_records_ = 0;
   std::uint64_t found_ledger_ = 0;
   std::shared_ptr<const Book::Specimen> specimen_;
+  Letters held_;  ///< Until the commit that is being written is durable.
+  Lookahead ahead_;
   Attempts rivals_;  ///< Kept so that its memory is used again.
 };
 

@@ -10,6 +10,8 @@
 namespace seawall::ledger {
 
 constexpr Duration kCommitPeriod = 2ms;
+/// A commit so large is followed by two periods, since it has large answers, and so a second sync.
+constexpr size_t kHeavyBytes = 256 << 10;
 constexpr Duration kStatusPeriod = 200ms;
 constexpr Duration kStall = 3s;
 /// The least time between two words to the keepers, from a voter that needs no receipts.
@@ -31,18 +33,17 @@ VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, co
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void VoterThread::deliver(NodeId from, std::string_view message) {
-  Letter letter{from, std::string(message)};
-  {
-    const std::lock_guard lock(mutex_);
-    inbox_.push_back(std::move(letter));
-  }
-  arrived_.notify_one();
+  std::unique_lock lock(mutex_);
+  const bool was_empty = inbox_.empty();
+  inbox_.add({from, message});
+  lock.unlock();
+  if (was_empty) arrived_.notify_one();
 }
 
-void VoterThread::configure(config::LedgerSettings settings, bool needs_receipts) {
+void VoterThread::configure(config::LedgerSettings settings, ReceiptNeed need) {
   const std::lock_guard lock(mutex_);
   settings_ = settings;
-  needs_receipts_ = needs_receipts;
+  receipt_need_ = need;
 }
 
 VoterThread::Status VoterThread::status() const {
@@ -57,23 +58,32 @@ VoterThread::Status VoterThread::status() const {
 
 void VoterThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "ledger");
-  Letters arrivals;
-  bool needs_receipts = false;
+  Inbox::Bundle arrivals;
+  bool has_backlog = false;
+  ReceiptNeed need;
+  const auto needs_receipts = [&] {
+    return need.is_needed || voter_.bookmark().roster_version > need.roster_version;
+  };
   Cadence commits(kCommitPeriod);
-  while (!stop.stop_requested() || !arrivals.empty()) {
-    Letters letters = voter_.step(std::exchange(arrivals, {}), Clock::now());
+  while (!stop.stop_requested() || !arrivals.letters.empty()) {
+    // A status or a reach tells only of what is durable.
+    const bool is_status_due = Clock::now() >= published_ + kStatusPeriod;
+    const bool overlaps = has_backlog && !is_status_due && !needs_receipts();
+    Letters letters = voter_.step(arrivals.letters, Clock::now(), overlaps);
     bookmark_.write(voter_.bookmark());
-    tell_reach(letters, needs_receipts, Clock::now());
+    if (!overlaps) tell_reach(letters, needs_receipts(), Clock::now());
     if (!letters.empty()) send_(std::move(letters));
-    if (Clock::now() >= published_ + kStatusPeriod) publish_status();
+    if (is_status_due) publish_status();
 
-    std::this_thread::sleep_until(commits.next());
+    if (!has_backlog) std::this_thread::sleep_until(commits.next());
     std::unique_lock lock(mutex_);
     arrived_.wait_until(lock, stop, voter_.next_step(), [this] { return !inbox_.empty(); });
-    arrivals.swap(inbox_);
-    needs_receipts = needs_receipts_;
+    inbox_.exchange(arrivals);
+    has_backlog = !inbox_.empty();
+    need = receipt_need_;
     voter_.set_retention(settings_.retention, settings_.answer_retention);
     commits.beat(Clock::now());
+    if (arrivals.bytes.size() >= kHeavyBytes) commits.beat(Clock::now());
   }
 }
 

@@ -1,5 +1,6 @@
 // Runs a Voter on a thread of its own, so that the loop never waits for the disk. Whatever arrives during one
-// sync, or under load within 2 ms of its start, goes into the next: commits grow with the load.
+// sync, or under load within 2 ms of its start, goes into the next: commits grow with the load, up to a
+// bundle. Behind a backlog, each is written while the next is made.
 #pragma once
 
 #include <condition_variable>
@@ -8,6 +9,7 @@
 
 #include "base/files.hpp"
 #include "config/ledger_settings.hpp"
+#include "ledger/inbox.hpp"
 #include "ledger/voter.hpp"
 
 namespace seawall::ledger {
@@ -19,15 +21,20 @@ class VoterThread {
     bool is_opening = true;  ///< Its first step may take long.
   };
 
+  /// If receipts are needed, every commit has a reach, which wants one if the voter has voted for a claim. So
+  /// it has under a later roster than this was judged by, which an owner may bring with its claims.
+  struct ReceiptNeed {
+    bool is_needed = false;
+    std::uint64_t roster_version = 0;
+  };
+
   /// `send` is called on the thread. The first letter may be a Kind::reach, which is for the keepers.
   /// `has_copies` says that other voters share the keys of a store in format 1 or 2.
   VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
               std::function<void(Letters)> send, BookmarkFile bookmark = {});
 
   void deliver(NodeId from, std::string_view message);
-  /// With `needs_receipts`, every commit has a reach, which wants a receipt if the voter has voted for a
-  /// claim.
-  void configure(config::LedgerSettings settings, bool needs_receipts);
+  void configure(config::LedgerSettings settings, ReceiptNeed need);
   [[nodiscard]] Status status() const;
 
  private:
@@ -45,9 +52,9 @@ class VoterThread {
 
   mutable std::mutex mutex_;
   std::condition_variable_any arrived_;
-  Letters inbox_;  ///< Bounded by the owners' outboxes, and by the rate of its own pulls.
+  Inbox inbox_;  ///< Bounded by the owners' outboxes, and by the rate of its own pulls.
   config::LedgerSettings settings_;
-  bool needs_receipts_ = false;
+  ReceiptNeed receipt_need_;
   Status status_;
   Instant published_;
   std::jthread thread_;

@@ -1,4 +1,4 @@
-// A ledger message is a format byte, a kind byte and a body. What is sent for every key is plain structs,
+// A ledger message is a kind byte and a body. What is sent for every key is plain structs,
 // which cost no allocation:
 //
 //   batch   BatchHead, then attempts: updates first, then asks
@@ -18,7 +18,6 @@
 namespace seawall::ledger {
 
 static_assert(std::endian::native == std::endian::little);
-constexpr std::uint8_t kWireFormat = 2;
 
 /// A batch or a reply ends with the item that takes it past this.
 constexpr size_t kMessageBytes = 1 << 20;
@@ -36,7 +35,9 @@ enum class Kind : std::uint8_t {
   sightings,
   reach,
   reaches,
-  receipt
+  receipt,
+  briefing,
+  tally
 };
 
 struct Envelope {
@@ -45,7 +46,7 @@ struct Envelope {
 };
 
 inline std::string header_for(Kind kind) {
-  return {static_cast<char>(kWireFormat), static_cast<char>(kind)};
+  return {static_cast<char>(kind)};
 }
 
 std::string wrap(Kind kind, const auto& message) {
@@ -55,8 +56,8 @@ std::string wrap(Kind kind, const auto& message) {
 }
 
 inline std::optional<Envelope> unwrap(std::string_view bytes) {
-  if (bytes.size() < 2 || bytes[0] != kWireFormat) return std::nullopt;
-  return Envelope{static_cast<Kind>(bytes[1]), bytes.substr(2)};
+  if (bytes.empty()) return std::nullopt;
+  return Envelope{static_cast<Kind>(bytes[0]), bytes.substr(1)};
 }
 
 template <class Message>

@@ -1,1 +1,1 @@
-seawall_library(mesh identity absl::strings)
+seawall_library(mesh identity ipc absl::strings)

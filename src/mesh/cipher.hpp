@@ -1,5 +1,5 @@
-// One direction of a session's encryption. The packet counter is the nonce, and it also picks the key: each
-// 2^24 packets use a key of their own, derived from the handshake's secret, so keys rotate without a message.
+// One direction of a channel's encryption. The packet counter is the nonce, and it also picks the key: each
+// 2^24 packets use a key of their own, derived from the channel's secret, so keys rotate without a message.
 #pragma once
 
 #include <array>

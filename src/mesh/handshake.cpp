@@ -4,21 +4,29 @@
 
 namespace seawall::mesh {
 
-std::optional<Flight> Flight::verify(ByteView packet, std::string_view knock_key) {
-  if (packet.size() <= sizeof(wire::HandshakeHeader) + wire::kTagBytes) return std::nullopt;
+std::optional<Flight> Flight::verify(ByteView packet, std::string_view psk) {
+  if (packet.size() < sizeof(wire::HandshakeHeader) + wire::kTagBytes) return std::nullopt;
   ByteView content = packet.first(packet.size() - wire::kTagBytes);
-  const Secret mac = keyed_hash(as_bytes(knock_key), content);
+  const Secret mac = keyed_hash(as_bytes(psk), content);
   if (CRYPTO_memcmp(mac.data(), packet.last(wire::kTagBytes).data(), wire::kTagBytes) != 0)
     return std::nullopt;
   const auto header = wire::take<wire::HandshakeHeader>(content);
   return Flight{*header, content};
 }
 
+Bytes Flight::sign(std::string_view psk) const {
+  Bytes packet;
+  for (const ByteView part : {wire::view(header), tls}) packet.insert(packet.end(), part.begin(), part.end());
+  const Secret mac = keyed_hash(as_bytes(psk), packet);
+  packet.insert(packet.end(), mac.begin(), mac.begin() + wire::kTagBytes);
+  return packet;
+}
+
 Handshake::Handshake(const identity::Profile& profile, Side side, const Terms& terms)
     : side_(side),
       terms_(terms),
       self_(own_id(profile)),
-      knock_key_(profile.knock_key),
+      psk_(profile.knock_key),
       tls_(SSL_new(profile.tls.get())) {
   identity::check_openssl(tls_ != nullptr, "start a handshake");
   SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -36,6 +44,7 @@ bool Handshake::receive(const Flight& flight) {
     return false;
   ++flights_done_;
   peer_run_ = {flight.header.run};
+  peer_dialect_ = flight.header.dialect;
   BIO_write(SSL_get_rbio(tls_.get()), flight.tls.data(), static_cast<int>(flight.tls.size()));
   advance();
   return true;
@@ -63,36 +72,33 @@ void Handshake::advance() {
                                      .held_session = terms_.held_session.value,
                                      .from = self_.value,
                                      .to = terms_.peer.value,
-                                     .run = terms_.own_run.value};
-  std::ranges::copy(wire::view(header), std::back_inserter(packet_));
-  packet_.resize(sizeof header + size);
-  BIO_read(output, packet_.data() + sizeof header, static_cast<int>(size));
-  const Secret mac = keyed_hash(as_bytes(knock_key_), packet_);
-  packet_.insert(packet_.end(), mac.begin(), mac.begin() + wire::kTagBytes);
+                                     .run = terms_.own_run.value,
+                                     .dialect = terms_.own_dialect};
+  Bytes tls(size);
+  BIO_read(output, tls.data(), static_cast<int>(size));
+  packet_ = Flight{header, tls}.sign(psk_);
 }
 
 void Handshake::agree() {
   const auto peer = identity::identity_of(SSL_get0_peer_certificate(tls_.get()));
   if (!peer || config::node_id(peer->name) != principal_of(terms_.peer)) return;
 
-  // The runs travel outside TLS. Putting them into the keys means that a changed one breaks the session.
-  const auto export_secret = [&](bool from_dialler, RunId sender) {
-    const std::string_view label =
-        from_dialler ? "EXPORTER-seawall-1 dialler" : "EXPORTER-seawall-1 listener";
-    const wire::U64 context = sender.value;
-    Secret secret{};
-    identity::check_openssl(SSL_export_keying_material(tls_.get(), secret.data(), secret.size(), label.data(),
-                                                       label.size(), context.data(), sizeof context, 1) == 1,
-                            "export session keys");
-    return secret;
+  // Runs and dialects travel outside TLS. Putting them into the keys means that a changed one breaks the
+  // session.
+  struct Claims {
+    wire::U64 run;
+    wire::Dialect dialect;
   };
-  const bool dialled = side_ == Side::dialler;
-  agreement_ = {terms_.session,
-                *peer,
-                terms_.peer,
-                peer_run_,
-                export_secret(dialled, terms_.own_run),
-                export_secret(!dialled, peer_run_)};
+  std::array<Claims, 2> claims{
+      {{terms_.own_run.value, terms_.own_dialect}, {peer_run_.value, peer_dialect_}}};
+  if (side_ == Side::listener) std::swap(claims[0], claims[1]);
+  constexpr std::string_view kLabel = "EXPORTER-seawall session";
+  const ByteView context = wire::view(claims);
+  Secret secret{};
+  identity::check_openssl(SSL_export_keying_material(tls_.get(), secret.data(), secret.size(), kLabel.data(),
+                                                     kLabel.size(), context.data(), context.size(), 1) == 1,
+                          "export session keys");
+  agreement_ = {terms_.session, *peer, terms_.peer, peer_run_, peer_dialect_, secret};
 }
 
 }  // namespace seawall::mesh

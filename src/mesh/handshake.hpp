@@ -6,24 +6,23 @@
 
 #include "identity/profile.hpp"
 #include "mesh/cipher.hpp"
-#include "mesh/mesh.hpp"
+#include "mesh/peer_table.hpp"
 #include "mesh/wire.hpp"
 
 namespace seawall::mesh {
-
-using SessionId = Tagged<struct SessionIdTag, std::uint32_t>;
 
 inline NodeId own_id(const identity::Profile& profile) {
   const NodeId id = config::node_id(profile.self.name);
   return profile.is_understudy ? understudy_of(id) : id;
 }
 
-/// A handshake packet whose knock MAC is right.
+/// A handshake packet whose MAC is right.
 struct Flight {
   wire::HandshakeHeader header;
   ByteView tls;
 
-  static std::optional<Flight> verify(ByteView packet, std::string_view knock_key);
+  static std::optional<Flight> verify(ByteView packet, std::string_view psk);
+  [[nodiscard]] Bytes sign(std::string_view psk) const;
 };
 
 /// What a finished handshake yields.
@@ -32,8 +31,8 @@ struct Agreement {
   identity::Identity peer;
   NodeId peer_id;
   RunId peer_run;
-  Secret send_secret;
-  Secret receive_secret;
+  wire::Dialect peer_dialect;
+  Secret secret;  ///< Every key of the session is derived from it.
 };
 
 class Handshake {
@@ -45,6 +44,7 @@ class Handshake {
     SessionId held_session;
     NodeId peer;
     RunId own_run;
+    wire::Dialect own_dialect;
     IpAddress listener;  ///< Its address.
   };
 
@@ -68,10 +68,11 @@ class Handshake {
   Side side_;
   Terms terms_;
   NodeId self_;
-  std::string knock_key_;
+  std::string psk_;
   identity::Owned<SSL, SSL_free> tls_;
   std::uint8_t flights_done_ = 0;
   RunId peer_run_;
+  wire::Dialect peer_dialect_;
   Bytes packet_;
   std::optional<Agreement> agreement_;
 };

@@ -6,15 +6,11 @@
 
 #include <array>
 
-#include "mesh/mesh.hpp"
+#include "mesh/peer_table.hpp"
 #include "mesh/replay_window.hpp"
 #include "mesh/wire.hpp"
 
 namespace seawall::mesh {
-
-/// The relay that a packet goes through, or kDirect.
-using Via = NodeId;
-constexpr Via kDirect{};
 
 constexpr Duration kPingInterval = 100ms;
 /// Eight pings: at 50% loss, a working path looks dead once in 256 tries, and then only costs a detour.

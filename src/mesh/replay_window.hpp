@@ -8,7 +8,7 @@ namespace seawall::mesh {
 /// Remembers which of one sender's recent counters have arrived. Anything older counts as a replay.
 class ReplayWindow {
  public:
-  static constexpr std::uint64_t kSize = 1 << 16;
+  static constexpr std::uint64_t kSize = 1 << 13;
 
   [[nodiscard]] bool is_fresh(std::uint64_t counter) const {
     return counter >= end_ || (end_ - counter <= kSize && !seen_[counter % kSize]);

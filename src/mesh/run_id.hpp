@@ -9,8 +9,10 @@
 
 namespace seawall::mesh {
 
+constexpr int kRunMarkBits = 24;
+
 inline RunId make_run(NodeId node, std::uint64_t random) {
-  constexpr std::uint64_t kMark = (1U << 24) - 1;
+  constexpr std::uint64_t kMark = (1U << kRunMarkBits) - 1;
   random &= ~kMark;
   return {random | (Random(random, std::to_string(node.value))() & kMark)};
 }

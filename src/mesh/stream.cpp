@@ -4,6 +4,9 @@
 
 namespace seawall::mesh {
 
+/// A receiver gives back the memory of a message that was larger.
+constexpr size_t kKeptBufferBytes = 128 << 10;
+
 void StreamSender::push(ByteView message) {
   append(wire::view(wire::U32(static_cast<std::uint32_t>(message.size()))));
   append(message);
@@ -131,13 +134,19 @@ bool StreamReceiver::on_segment(const wire::Segment& header, ByteView bytes,
   echo_ns_ = std::max<std::uint64_t>(echo_ns_.value_or(0), header.sent_ns);
   saw_disorder_ |= header.number != next_ || !early_.empty();
   if (header.number != next_) {
-    if (header.number > next_) early_.try_emplace(header.number, bytes.begin(), bytes.end());
+    if (header.number < next_) return true;
+    const size_t index = header.number - next_;
+    early_.resize(std::max(early_.size(), index + 1));
+    if (!early_[index]) early_[index].emplace(bytes.begin(), bytes.end());
     return true;
   }
   unparsed_.insert(unparsed_.end(), bytes.begin(), bytes.end());
-  for (++next_; !early_.empty() && early_.begin()->first == next_; ++next_) {
-    const Bytes held = std::move(early_.extract(early_.begin()).mapped());
-    unparsed_.insert(unparsed_.end(), held.begin(), held.end());
+  ++next_;
+  if (!early_.empty()) {
+    auto held = early_.begin() + 1;
+    for (; held != early_.end() && *held; ++held, ++next_)
+      unparsed_.insert(unparsed_.end(), (*held)->begin(), (*held)->end());
+    early_.erase(early_.begin(), held);
   }
 
   ByteView rest = unparsed_;
@@ -147,23 +156,29 @@ bool StreamReceiver::on_segment(const wire::Segment& header, ByteView bytes,
     deliver(body.first(*size));
     rest = body.subspan(*size);
   }
-  // Rebuilding the buffer also gives back the memory of a large message.
-  if (rest.size() < unparsed_.size()) unparsed_ = Bytes(rest.begin(), rest.end());
+  if (rest.size() == unparsed_.size()) return true;
+  unparsed_.erase(unparsed_.begin(), unparsed_.end() - std::ssize(rest));
+  if (unparsed_.capacity() > kKeptBufferBytes) unparsed_.shrink_to_fit();
   return true;
 }
 
-std::optional<Instant> StreamReceiver::ack_due(const Peer& peer) const {
+std::optional<Instant> StreamReceiver::ack_due(const Peer& peer, bool expects_reply, Instant now) {
   if (!echo_ns_) return std::nullopt;
   const bool urgent = saw_disorder_ || copies_for(peer.loss) > 1 || next_ - acked_ >= kSegmentsForAnAck;
-  return urgent ? Instant() : acks_.next();
+  if (expects_reply && !held_until_) held_until_ = now + kAckPeriod;
+  return urgent ? Instant() : held_until_.value_or(acks_.next());
 }
 
 std::pair<wire::Ack, Bytes> StreamReceiver::take_ack(Instant now) {
   acks_.beat(now);
   acked_ = next_;
   saw_disorder_ = false;
-  Bytes bitmap(early_.empty() ? 0 : (early_.rbegin()->first - next_) / 8 + 1);
-  for (const auto& [number, bytes] : early_) bitmap[(number - next_) / 8] |= 1U << ((number - next_) % 8);
+  held_until_.reset();
+  Bytes bitmap((early_.size() + 7) / 8);
+  for (size_t bit = 0; const auto& segment : early_) {
+    bitmap[bit / 8] |= segment ? 1U << bit % 8 : 0;
+    ++bit;
+  }
   return std::pair{wire::Ack{.next = next_, .echo_ns = std::exchange(echo_ns_, std::nullopt).value_or(0)},
                    std::move(bitmap)};
 }

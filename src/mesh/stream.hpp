@@ -5,9 +5,9 @@
 // the more copies of a retransmission go out.
 #pragma once
 
+#include <boost/container/deque.hpp>
 #include <deque>
 #include <functional>
-#include <map>
 #include <optional>
 
 #include "base/cadence.hpp"
@@ -90,7 +90,8 @@ class StreamReceiver {
 
   /// When an ack is due, if a segment has arrived since the last one. A steady stream on a clean path gets
   /// few, since each costs both ends a packet.
-  [[nodiscard]] std::optional<Instant> ack_due(const Peer& peer) const;
+  /// If `expects_reply`, it waits a period for a segment to leave with.
+  [[nodiscard]] std::optional<Instant> ack_due(const Peer& peer, bool expects_reply, Instant now);
   /// The ack and its bitmap.
   std::pair<wire::Ack, Bytes> take_ack(Instant now);
 
@@ -102,7 +103,8 @@ class StreamReceiver {
   std::uint64_t acked_ = 0;
   bool saw_disorder_ = false;
   Cadence acks_{kAckPeriod};
-  std::map<std::uint64_t, Bytes> early_;
+  std::optional<Instant> held_until_;
+  boost::container::deque<std::optional<Bytes>> early_;  // from number next_ on, and empty if none is early
   Bytes unparsed_;
   std::optional<std::uint64_t> echo_ns_;
 };

@@ -12,35 +12,16 @@ Endpoint local_endpoint(const identity::Profile& profile) {
 }  // namespace
 
 UdpMesh::UdpMesh(Loop& loop, const identity::Profile& profile)
-    : loop_(loop),
-      socket_(local_endpoint(profile)),
-      switchboard_(profile, {.transmit =
-                                 [this](const Endpoint& to, ByteView packet) {
-                                   socket_.queue(to, packet);
-                                   poll_soon();
-                                 },
-                             .request_poll = [this] { poll_soon(); }}),
-      timer_(loop, [this](Instant) { poll(); }),
-      watch_(loop, socket_.fd(), [this] { receive(); }) {
-  poll_soon();
+    : sockets_(local_endpoint(profile)),
+      shell_(loop, sockets_.socket_for(kMainLane), [this](Instant now) { return transport_.poll(now); }),
+      transport_(profile, sockets_.local(), shell_.hooks()) {
+  shell_.attach(mesh());
 }
 
-void UdpMesh::receive() {
-  const Instant now = Clock::now();
-  const bool behind = socket_.receive(
-      [&](const Endpoint& from, ByteView packet) { switchboard_.receive(from, packet, now); });
-  switchboard_.set_behind(behind, now, behind ? Clock::now() - socket_.last_wait() : now);
-}
-
-void UdpMesh::poll_soon() {
-  if (!std::exchange(poll_is_coming_, true)) post(loop_, lifetime_.guard([this] { poll(); }));
-}
-
-void UdpMesh::poll() {
-  poll_is_coming_ = true;
-  timer_.set_no_later_than(switchboard_.poll(Clock::now()));
-  socket_.flush();
-  poll_is_coming_ = false;
+LaneAccess UdpMesh::open_lane(LaneId lane) {
+  UniqueFd socket = sockets_.socket_for(lane);
+  LaneTables tables = transport_.open_lane(lane);
+  return {std::move(socket), std::move(tables.peers), std::move(tables.keys)};
 }
 
 }  // namespace seawall::mesh

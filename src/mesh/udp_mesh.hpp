@@ -1,30 +1,28 @@
-// The switchboard on a real socket and the real clock.
+// The transport on real sockets and the real clock.
 #pragma once
 
-#include "base/loop.hpp"
-#include "mesh/switchboard.hpp"
-#include "mesh/udp_socket.hpp"
+#include "mesh/socket_group.hpp"
+#include "mesh/transport.hpp"
+#include "mesh/udp_lane.hpp"
 
 namespace seawall::mesh {
 
-class UdpMesh {
+class UdpMesh final : public Lanes {
  public:
   UdpMesh(Loop& loop, const identity::Profile& profile);
 
-  Switchboard& switchboard() { return switchboard_; }
+  Transport& transport() { return transport_; }
+  [[nodiscard]] const Transport& transport() const { return transport_; }
+  Lane& mesh() { return transport_.main_lane(); }
+
+  void set_packet_lanes(size_t count) override { transport_.set_packet_lanes(count); }
+  LaneAccess open_lane(LaneId lane) override;
+  void close_lane(LaneId lane) override { transport_.close_lane(lane); }
 
  private:
-  void receive();
-  void poll_soon();
-  void poll();
-
-  Loop& loop_;
-  UdpSocket socket_;
-  Switchboard switchboard_;
-  Timer timer_;
-  ReadWatch watch_;
-  Lifetime lifetime_;
-  bool poll_is_coming_ = false;
+  SocketGroup sockets_;
+  UdpShell shell_;
+  Transport transport_;
 };
 
 }  // namespace seawall::mesh

@@ -18,24 +18,22 @@ using SocketAddress = boost::asio::ip::udp::endpoint;
 constexpr size_t kSendBatch = 64;
 constexpr size_t kReceiveBatch = 32;
 constexpr size_t kPacketsInATurn = 512;
-constexpr size_t kSlotBytes = 1 << 16;
+constexpr size_t kSlotBytes = 9280;  // a jumbo frame
 constexpr size_t kMaxTrainBytes = 65'000;
 constexpr int kKernelBufferBytes = 16 << 20;
 
 /// The control message that gives the size of the packets in a train.
-template <class Size>
 struct SegmentSize {
-  size_t length = CMSG_LEN(sizeof(Size));
+  size_t length = CMSG_LEN(sizeof(std::uint16_t));
   int level = SOL_UDP;
   int type = UDP_SEGMENT;
-  Size bytes = 0;
+  std::uint16_t bytes = 0;
 };
-static_assert(offsetof(SegmentSize<int>, bytes) == CMSG_LEN(0));
+static_assert(offsetof(SegmentSize, bytes) == CMSG_LEN(0));
 
-template <class Size>
 struct Envelope {
   SocketAddress address;
-  SegmentSize<Size> segment;
+  SegmentSize segment;
 
   mmsghdr describe(size_t address_size, std::span<iovec> data, bool with_segment_size) {
     return {.msg_hdr = {.msg_name = address.data(),
@@ -49,20 +47,27 @@ struct Envelope {
 
 }  // namespace
 
-UdpSocket::UdpSocket(const Endpoint& local)
-    : incoming_(std::make_unique_for_overwrite<std::uint8_t[]>(kReceiveBatch * kSlotBytes)) {
+UniqueFd bind_udp(const Endpoint& local, bool joins) {
   const auto address = to_asio<SocketAddress>(local);
-  fd_.reset(check_errno(::socket(address.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-                        "open a UDP socket"));
+  UniqueFd fd(check_errno(::socket(address.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                          "open a UDP socket"));
   // The FORCE forms need CAP_NET_ADMIN. Without it, the plain forms give what the system's limit allows.
   for (const int option : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
-    ::setsockopt(fd(), SOL_SOCKET, option, &kKernelBufferBytes, sizeof kKernelBufferBytes);
+    ::setsockopt(fd.get(), SOL_SOCKET, option, &kKernelBufferBytes, sizeof kKernelBufferBytes);
   }
-  const int on = 1;
-  ::setsockopt(fd(), SOL_UDP, UDP_GRO, &on, sizeof on);
   const int off = 0;
-  ::setsockopt(fd(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
-  check_errno(::bind(fd(), address.data(), address.size()), "bind a UDP socket to " + local.to_string());
+  ::setsockopt(fd.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
+  const int reuse = joins ? 1 : 0;
+  ::setsockopt(fd.get(), SOL_SOCKET, SO_REUSEPORT, &reuse, sizeof reuse);
+  check_errno(::bind(fd.get(), address.data(), address.size()), "bind a UDP socket to " + local.to_string());
+  return fd;
+}
+
+UdpSocket::UdpSocket(const Endpoint& local) : UdpSocket(bind_udp(local)) {}
+
+UdpSocket::UdpSocket(UniqueFd socket)
+    : fd_(std::move(socket)),
+      incoming_(std::make_unique_for_overwrite<std::uint8_t[]>(kReceiveBatch * kSlotBytes)) {
   std::ignore = last_wait();  // the first call has the kernel stamp arrivals
 }
 
@@ -73,30 +78,32 @@ Duration UdpSocket::last_wait() const {
   return std::max<Duration>(std::chrono::system_clock::now().time_since_epoch() - arrival, {});
 }
 
-void UdpSocket::queue(const Endpoint& to, ByteView packet) {
-  queued_.push_back({to, outgoing_.size(), packet.size()});
+void UdpSocket::queue(const Endpoint& to, ByteView packet, std::uint8_t lane) {
+  queued_.push_back({to, lane, outgoing_.size(), packet.size()});
   outgoing_.insert(outgoing_.end(), packet.begin(), packet.end());
   if (queued_.size() == kSendBatch) flush();
 }
 
-/// A train is packets of one size for one peer. Only its last may be shorter.
+/// A train is packets of one size for one lane. Only its last may be shorter.
 size_t UdpSocket::train_length(size_t first) const {
   const Queued& head = queued_[first];
   size_t end = first + 1;
   while (can_segment_ && end < queued_.size() && (end - first + 1) * head.size <= kMaxTrainBytes &&
-         queued_[end].to == head.to && queued_[end - 1].size == head.size && queued_[end].size <= head.size) {
+         queued_[end].to == head.to && queued_[end].lane == head.lane && queued_[end - 1].size == head.size &&
+         queued_[end].size <= head.size) {
     ++end;
   }
   return end - first;
 }
 
 void UdpSocket::flush() {
-  std::ranges::sort(queued_, {}, [](const Queued& packet) { return std::tie(packet.to, packet.offset); });
+  std::ranges::sort(queued_, {},
+                    [](const Queued& packet) { return std::tie(packet.to, packet.lane, packet.offset); });
   std::array<iovec, kSendBatch> data;
   for (size_t i = 0; i < queued_.size(); ++i) data[i] = {&outgoing_[queued_[i].offset], queued_[i].size};
 
   for (size_t first = 0; first < queued_.size();) {
-    std::array<Envelope<std::uint16_t>, kSendBatch> envelopes;
+    std::array<Envelope, kSendBatch> envelopes;
     std::array<mmsghdr, kSendBatch> messages;
     size_t count = 0;
     for (size_t next = first; next < queued_.size(); ++count) {
@@ -122,31 +129,23 @@ void UdpSocket::flush() {
 }
 
 bool UdpSocket::receive(const Handler& handle) {
-  size_t packets = 0;
-  const Handler counted = [&](const Endpoint& from, ByteView packet) {
-    ++packets;
-    handle(from, packet);
-  };
-  while (receive_batch(counted) && packets < kPacketsInATurn) continue;
-  return packets >= kPacketsInATurn;
+  for (size_t packets = 0; packets < kPacketsInATurn; packets += kReceiveBatch) {
+    if (!receive_batch(handle)) return false;
+  }
+  return true;
 }
 
 bool UdpSocket::receive_batch(const Handler& handle) {
-  std::array<Envelope<int>, kReceiveBatch> envelopes;
+  std::array<Envelope, kReceiveBatch> envelopes;
   std::array<iovec, kReceiveBatch> data;
   std::array<mmsghdr, kReceiveBatch> messages;
   for (size_t i = 0; i < kReceiveBatch; ++i) {
     data[i] = {&incoming_[i * kSlotBytes], kSlotBytes};
-    messages[i] = envelopes[i].describe(envelopes[i].address.capacity(), {&data[i], 1}, true);
+    messages[i] = envelopes[i].describe(envelopes[i].address.capacity(), {&data[i], 1}, false);
   }
   const int count = ::recvmmsg(fd(), messages.data(), kReceiveBatch, 0, nullptr);
-  for (int i = 0; i < count; ++i) {
-    const Endpoint from = from_asio(envelopes[i].address);
-    ByteView train(&incoming_[i * kSlotBytes], messages[i].msg_len);
-    const size_t step = messages[i].msg_hdr.msg_controllen > 0 ? envelopes[i].segment.bytes : train.size();
-    for (; train.size() > step; train = train.subspan(step)) handle(from, train.first(step));
-    handle(from, train);
-  }
+  for (int i = 0; i < count; ++i)
+    handle(from_asio(envelopes[i].address), {&incoming_[i * kSlotBytes], messages[i].msg_len});
   return count == static_cast<int>(kReceiveBatch);
 }
 

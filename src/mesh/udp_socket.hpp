@@ -1,5 +1,7 @@
-// A UDP socket that moves many packets with each system call. Packets of one size for one peer also cross the
-// kernel's stack as one, by segmentation and receive offload.
+// A UDP socket that moves many packets with each system call. Packets of one size for one lane of one peer
+// also cross the kernel's stack as one, by segmentation offload.
+//
+// Receive offload stays off: a card would merge packets for different lanes, and one socket would get all.
 #pragma once
 
 #include <functional>
@@ -11,16 +13,20 @@
 
 namespace seawall::mesh {
 
+/// Non-blocking, with deep buffers. With `joins`, it shares the port of a socket that allows that.
+UniqueFd bind_udp(const Endpoint& local, bool joins = false);
+
 class UdpSocket {
  public:
   using Handler = std::function<void(const Endpoint& from, ByteView packet)>;
 
   explicit UdpSocket(const Endpoint& local);
+  explicit UdpSocket(UniqueFd socket);
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
   /// Copies the packet. It leaves at the next flush(), or sooner if many are waiting.
-  void queue(const Endpoint& to, ByteView packet);
+  void queue(const Endpoint& to, ByteView packet, std::uint8_t lane = 0);
   /// A packet that the kernel will not take is lost, like any other.
   void flush();
 
@@ -32,6 +38,7 @@ class UdpSocket {
  private:
   struct Queued {
     Endpoint to;
+    std::uint8_t lane;
     size_t offset;
     size_t size;
   };

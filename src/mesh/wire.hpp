@@ -1,7 +1,9 @@
-// The transport's packets, format 1. All numbers are big-endian.
+// The transport's packets. All numbers are big-endian.
 //
 //   sealed     SealedHeader, then under AES-256-GCM: a topic or Control byte and its payload; then the tag
-//   handshake  HandshakeHeader, one TLS flight, and a MAC under the mesh's knock key
+//   handshake  HandshakeHeader, one TLS flight, and a MAC under the mesh's pre-shared key
+//
+// Both begin with their kind and the lane that they are for, by which the kernel picks a socket.
 #pragma once
 
 #include <boost/endian/arithmetic.hpp>
@@ -16,8 +18,22 @@ using U16 = boost::endian::big_uint16_t;
 using U32 = boost::endian::big_uint32_t;
 using U64 = boost::endian::big_uint64_t;
 
-/// The high four bits are the format's version.
-enum class Kind : std::uint8_t { sealed = 0x20, handshake = 0x21 };
+/// What a release can say to other nodes, on every topic. Two nodes connect if their ranges overlap.
+///
+/// A release that changes a message raises `newest_format`, and writes the older one to a peer whose
+/// Peer::format is older. One that adds a message which can be done without gives it a capability bit.
+struct Dialect {
+  U16 oldest_format = 3;
+  U16 newest_format = 3;
+  U64 capabilities = 0;
+
+  [[nodiscard]] bool overlaps(const Dialect& other) const {
+    return oldest_format <= other.newest_format && other.oldest_format <= newest_format;
+  }
+};
+
+enum class Kind : std::uint8_t { sealed = 0x30, handshake = 0x31 };
+constexpr size_t kLaneOffset = 1;
 
 /// The transport's own payloads, numbered below every Topic.
 enum class Control : std::uint8_t {
@@ -26,7 +42,8 @@ enum class Control : std::uint8_t {
   ack = 2,
   relay_to = 3,
   relayed_from = 4,
-  bundle = 5
+  bundle = 5,
+  report = 6
 };
 
 constexpr size_t kTagBytes = 16;
@@ -34,18 +51,30 @@ constexpr size_t kMaxPacketBytes = 1472;
 
 struct SealedHeader {
   Kind kind = Kind::sealed;
+  std::uint8_t to_lane = 0;
+  std::uint8_t from_lane = 0;
   U32 session;
   U64 counter;
 };
 
+/// No release may change it, since it is how releases find that they differ.
 struct HandshakeHeader {
   Kind kind = Kind::handshake;
-  std::uint8_t flight = 0;  ///< 1 and 3 come from the dialler.
+  std::uint8_t to_lane = 0;
+  std::uint8_t flight = 0;  ///< 1 and 3 come from the dialler. 0 declines a hello for its dialect.
   U32 session;
   U32 held_session;  ///< The one that the dialler still has, so that a listener that also has it can decline.
   U32 from;
   U32 to;
   U64 run;
+  Dialect dialect;
+};
+
+/// From a lane to the main lane of its own node.
+struct Report {
+  U64 rejected_packets;  ///< Since the last report, as is the next.
+  U64 relayed_packets;
+  U32 broken_session;  ///< One that must end, or 0.
 };
 
 struct Ping {

@@ -103,7 +103,7 @@ class Node::Parts {
   identity::Profile profile;
   mesh::UdpMesh udp{loop, profile};
   http::Router router{fmt::format("the {} {}", to_string(profile.self.role), profile.self.name)};
-  ApiRelay relay{loop, udp.switchboard(), router};
+  ApiRelay relay{loop, udp.mesh(), router};
   std::function<bool(const http::Request&, const http::Respond&)> intercept;
   http::Server server{loop, [this](const http::Request& request, const http::Respond& respond) {
                         if (!intercept || !intercept(request, respond)) router.dispatch(request, respond);
@@ -123,14 +123,14 @@ class Node::Parts {
   }
 
   [[nodiscard]] std::vector<std::string> unmet_needs() const {
-    std::vector<std::string> unmet;
+    std::vector<std::string> unmet = udp.transport().mismatches();
     for (const auto& need : needs) std::ranges::move(need(), back_inserter(unmet));
     return unmet;
   }
 
   Metrics scrape() {
     Metrics metrics;
-    const mesh::Switchboard& mesh = udp.switchboard();
+    const mesh::Lane& mesh = udp.mesh();
     metrics.gauge("build_info", "The running version.", 1,
                   {{"version", std::string(version())},
                    {"node", profile.self.name},
@@ -151,7 +151,7 @@ class Node::Parts {
                     mesh.counters().rejected_packets);
     metrics.counter("mesh_relayed_packets_total", "Packets passed on for other nodes.",
                     mesh.counters().relayed_packets);
-    metrics.counter("mesh_sessions_total", "Sessions opened.", mesh.counters().opened_sessions);
+    metrics.counter("mesh_sessions_total", "Sessions opened.", udp.transport().opened_sessions());
     for (const auto& collect : collectors) collect(metrics);
     return metrics;
   }
@@ -161,7 +161,7 @@ class Node::Parts {
     const std::vector<std::string> unmet = unmet_needs();
     const std::string state = unmet.empty() ? "Ready" : fmt::format("Lacks {}", fmt::join(unmet, ", "));
     sd_notifyf(0, "WATCHDOG=1\nSTATUS=%s", state.c_str());
-    mesh::Mesh& mesh = udp.switchboard();
+    mesh::Mesh& mesh = udp.mesh();
     const std::string text = http::to_text(status());
     for (const mesh::Peer& controller : mesh.peers(Role::controller)) {
       if (mesh.backlog_bytes(controller.id, mesh::Topic::status) == 0) {
@@ -207,7 +207,7 @@ class Node::Parts {
   /// To the running gateways that the new config lacks. Returns whether there are any. A site's word could
   /// turn the whole mesh's clients away, so it gives none.
   bool give_notice(const config::MeshConfig& fresh) {
-    mesh::Mesh& mesh = udp.switchboard();
+    mesh::Mesh& mesh = udp.mesh();
     std::vector<mesh::Peer> removed = mesh.peers(Role::gateway);
     std::erase_if(removed, [&](const mesh::Peer& peer) {
       return profile.self.role == Role::site || !peer.reachable || fresh.find_gateway(peer.id) != nullptr;
@@ -240,7 +240,7 @@ class Node::Parts {
 
   void apply(identity::Profile fresh) {
     profile = fresh;
-    udp.switchboard().reconfigure(std::move(fresh));
+    udp.transport().reconfigure(std::move(fresh));
 
     // What no check could foresee must not keep the new config from the other components.
     std::vector<std::string> refusals;
@@ -287,7 +287,11 @@ Loop& Node::loop() {
 }
 
 mesh::Mesh& Node::mesh() {
-  return parts_->udp.switchboard();
+  return parts_->udp.mesh();
+}
+
+mesh::Lanes& Node::lanes() {
+  return parts_->udp;
 }
 
 http::Router& Node::api() {
@@ -316,6 +320,10 @@ const config::Member& Node::self() const {
 
 std::uint64_t Node::authority() const {
   return stable_hash(parts_->profile.authority);
+}
+
+const identity::Profile& Node::profile() const {
+  return parts_->profile;
 }
 
 http::Json Node::status() const {

@@ -10,8 +10,12 @@
 #include "base/loop.hpp"
 #include "config/mesh_config.hpp"
 #include "http/api.hpp"
-#include "mesh/mesh.hpp"
+#include "mesh/lanes.hpp"
 #include "node/metrics.hpp"
+
+namespace seawall::identity {
+struct Profile;
+}
 
 namespace seawall::node {
 
@@ -37,6 +41,7 @@ class Node {
 
   Loop& loop();
   mesh::Mesh& mesh();
+  mesh::Lanes& lanes();
   /// Served on runtime/api.sock, and through any controller below /v1/nodes/NAME.
   http::Router& api();
 
@@ -49,6 +54,7 @@ class Node {
   /// A reload replaces the content, so keep no pointers into it.
   [[nodiscard]] const config::MeshConfig& config() const;
   [[nodiscard]] const config::Member& self() const;
+  [[nodiscard]] const identity::Profile& profile() const;
   /// A hash of the certificate authority, which tells this mesh's files from another's.
   [[nodiscard]] std::uint64_t authority() const;
 

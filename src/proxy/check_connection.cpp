@@ -1,6 +1,6 @@
 #include "proxy/check_connection.hpp"
 
-#include "proxy/worker/pool.hpp"
+#include "proxy/upstream/pool.hpp"
 
 namespace seawall::proxy {
 namespace {

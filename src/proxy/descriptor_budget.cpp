@@ -9,12 +9,15 @@
 namespace seawall::proxy {
 
 DescriptorBudget DescriptorBudget::of_this_process() {
-  constexpr size_t kReserved = 32;
+  constexpr size_t kReserved = 64;
+  constexpr size_t kConnectionsPerSocket = 10;
   constexpr size_t kMostWorthUsing = 100'000;  // so that a sweep stays short
   rlimit limit{};
   check_errno(getrlimit(RLIMIT_NOFILE, &limit), "read the limit on descriptors");
   const size_t usable = std::clamp<size_t>(limit.rlim_cur, 2 * kReserved, kMostWorthUsing) - kReserved;
-  return {.clients = usable - usable / 5, .applications = usable / 5};
+  return {.connections = std::min(usable / 2 * kConnectionsPerSocket, kMostWorthUsing),
+          .client_sockets = usable / 2,
+          .applications = usable / 2};
 }
 
 }  // namespace seawall::proxy

@@ -4,9 +4,10 @@
 
 namespace seawall::proxy {
 
-/// How a worker spends the descriptors that a process may hold.
+/// How a shard spends the descriptors that a process may hold.
 struct DescriptorBudget {
-  size_t clients = 0;
+  size_t connections = 0;  ///< Of clients. Most are on the fast path, where they need no descriptor.
+  size_t client_sockets = 0;
   size_t applications = 0;
 
   static DescriptorBudget of_this_process();

@@ -4,13 +4,14 @@
 
 #include <set>
 
-#include "proxy/io/certificates.hpp"
+#include "proxy/tcp/proxy_header.hpp"
+#include "proxy/tls/certificates.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr Duration kPeriod = 1s;
-/// Trials take from the cap. They come this seldom, unless workers ask so often that the share is small.
+/// Trials take from the cap. They come this seldom, unless shards ask so often that the share is small.
 constexpr Duration kTrialPeriod = 10s;
 constexpr int kRequestsThatHastenTrial = 10;
 constexpr int kFailuresThatSicken = 2;
@@ -28,17 +29,18 @@ class HostChoice {
         is_named_(is_known_),
         serves_https_(!service.certificate().empty()) {
     const Endpoint endpoint = Endpoint::parse(service.endpoint()).value();
-    const std::string port = endpoint.port == 443 ? "" : fmt::format(":{}", endpoint.port);
+    const std::string port =
+        endpoint.port == (serves_https_ ? 443 : 80) ? "" : fmt::format(":{}", endpoint.port);
     if (is_known_) names_.push_back(service.health_host());
-    if (!service.certificate().empty()) {
-      for (const auto& name : host_names(read_certified_keys(service.certificate(), service.key()))) {
-        if (name.starts_with('*')) {
-          guesses_.push_back(fmt::format("www{}{}", name.substr(1), port));
-        } else {
-          names_.push_back(name + port);
-        }
-      }
-    }
+    const auto add = [&](const std::string& name) {
+      const bool is_wildcard = name.starts_with('*');
+      std::vector<std::string>& list = is_wildcard ? guesses_ : names_;
+      const std::string host = (is_wildcard ? "www" + name.substr(1) : name) + port;
+      if (std::ranges::count(list, host) == 0) list.push_back(host);
+    };
+    std::ranges::for_each(service.hosts(), add);
+    if (serves_https_)
+      std::ranges::for_each(host_names(read_certified_keys(service.certificate(), service.key())), add);
     if (!service.application_name().empty()) names_.push_back(service.application_name());
     names_.push_back(address_);
   }
@@ -146,6 +148,7 @@ struct HealthChecks::Target {
   Finding finding;
   int failures = 0;
   std::string path;  // empty if connecting is enough
+  bool proxy_protocol = false;
   std::optional<HostChoice> host;
   std::shared_ptr<const std::optional<TlsContext>> tls;
   std::string manner;      // all that decides how it is checked
@@ -203,6 +206,7 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
         target.host->resume(*old->host);
       }
       target.manner = manner;
+      target.proxy_protocol = service.passthrough().proxy_protocol();
       target.path = service.health_path();
       target.checking = watch(target);
       target.checking.start();
@@ -237,6 +241,7 @@ Task<std::optional<bool>> HealthChecks::check(Target& target) {
   if (!target.path.empty() && !co_await connection.take_permit()) co_return std::nullopt;
   if (!co_await connection.connect()) co_return false;
   target.finding.source = connection.stream().own_end().address;
+  if (target.proxy_protocol) co_await connection.stream().send(local_proxy_header(), kCheckTimeout);
   if (target.path.empty()) co_return true;
   if (co_await connection.begin_request(check_request(target.path, *target.host)) != Io::done)
     co_return false;

@@ -1,5 +1,5 @@
 // Checks each application once a second: by connecting, or with a GET if its service has a health path.
-// Also runs the trials of proxy/body_trial.hpp that workers ask for.
+// Also runs the trials of proxy/body_trial.hpp that shards ask for.
 #pragma once
 
 #include <functional>

@@ -21,6 +21,7 @@ constexpr int kSecondsOfPatience = 3;
 /// once it has answered the next one too.
 constexpr Duration kRest = 500ms;
 constexpr Duration kNotableWait = 200ms;
+constexpr Duration kUntilShardsKnow = 300ms;
 
 bool was_ended_by_peer(int socket) {
   int error = 0;
@@ -54,7 +55,12 @@ class Limbo::Prober {
     if (!attempt_) next_probe_.set_no_later_than(std::max(Clock::now(), answered_ + kRest));
   }
 
-  void on_read() { request_read_ = Clock::now(); }
+  void set_last_read(Instant read) { request_read_ = read; }
+
+  /// Whether it has been barred for so long that no shard still sends to it.
+  [[nodiscard]] bool is_passed_over() const {
+    return doubts_previous_run() || (is_deaf_ && Clock::now() - deaf_since_ > kUntilShardsKnow);
+  }
 
   void list_held(WeakPermits& permits) const {
     for (const Held& held : held_) permits.insert(held.permit);
@@ -102,8 +108,10 @@ class Limbo::Prober {
   void on_second_of_silence(Instant now) {
     patience_.set(now + 1s);
     if (++silent_s_ < kSecondsOfPatience) return;
-    if (now - request_read_ > 1s && !std::exchange(is_deaf_, true))
+    if (now - request_read_ > 1s && !std::exchange(is_deaf_, true)) {
+      deaf_since_ = now;
       spdlog::warn("the application at {} is not reading, and gets no requests", application_.to_string());
+    }
     last_answered_.reset();
     if (!is_connected_) probe(now);
   }
@@ -127,6 +135,7 @@ class Limbo::Prober {
   Duration cooling_{};
   Instant previous_run_lapses_;
   bool is_deaf_ = false;
+  Instant deaf_since_;
 
   Instant began_;  // of the probe that is under way
   int silent_s_ = 0;
@@ -157,6 +166,7 @@ Limbo::~Limbo() = default;
 void Limbo::reconfigure(const wire::Setup& setup) {
   auto before = std::exchange(probers_, {});
   for (const wire::Service& service : setup.services()) {
+    if (service.has_passthrough()) continue;  // a probe expects an HTTP server
     for (const std::string& text : service.applications()) {
       const Endpoint application = Endpoint::parse(text).value();
       probers_.insert(before.extract(application));
@@ -175,22 +185,21 @@ void Limbo::hold(SharedPermit permit, const Endpoint& application) {
   if (Prober* prober = find(application)) prober->hold(std::move(permit));
 }
 
-void Limbo::hold_for_all(const SharedPermit& permit) {
+void Limbo::hold_orphaned(const SharedPermit& permit,
+                          const std::function<bool(const Endpoint&)>& may_have_it) {
   orphans_.hold(permit);
   for (const auto& [application, prober] : probers_) {
-    const auto suspects = suspects_.find(application);
-    if (suspects != suspects_.end() && !suspects->second.contains(permit)) continue;
-    if (!prober->doubts_previous_run()) prober->hold(permit);  // or it has been sent nothing
+    if (may_have_it(application)) prober->hold(permit);
   }
 }
 
 void Limbo::inherit(const std::vector<SharedPermit>& permits) {
-  for (size_t index = 0; index < permits.size(); ++index) {
-    orphans_.hold(permits[index]);
-    for (const auto& [application, prober] : probers_) {
-      const auto most = left_unread_.find(application);
-      if (most == left_unread_.end() || index < most->second) prober->hold(permits[index]);
-    }
+  for (const SharedPermit& permit : permits) orphans_.hold(permit);
+  size_t next = 0;  // barred applications have different requests, and so hold different permits
+  for (const auto& [application, prober] : probers_) {
+    const auto most = left_unread_.find(application);
+    const size_t count = std::min(most == left_unread_.end() ? SIZE_MAX : most->second, permits.size());
+    for (size_t held = 0; held < count; ++held) prober->hold(permits[next++ % permits.size()]);
   }
 }
 
@@ -201,29 +210,23 @@ void Limbo::inherit_from_earlier_boot(const std::vector<SharedPermit>& permits,
   for (const SharedPermit& permit : permits) {
     if (!held.contains(permit)) orphans_.hold(permit);
     for (const auto& [application, prober] : probers_) prober->hold(permit);
-    for (auto& [application, suspects] : suspects_) suspects.insert(permit);
   }
 }
 
-void Limbo::on_barring(const std::set<Endpoint>& barred, const std::function<WeakPermits()>& in_use) {
-  std::erase_if(suspects_, [&](const auto& entry) { return !barred.contains(entry.first); });
-  for (const Endpoint& application : barred) {
-    const auto [entry, is_new] = suspects_.try_emplace(application);
-    WeakPermits& suspects = entry->second;
-    if (is_new) {
-      suspects = in_use();
-      suspects.insert(orphans_.held().begin(), orphans_.held().end());
-      if (const Prober* prober = find(application)) prober->list_held(suspects);
-    }
-    std::erase_if(suspects, [](const auto& permit) { return permit.expired(); });
-  }
-  if (record_) write_record();
-}
-
-void Limbo::write_record() {
+void Limbo::review(const std::function<Traffic(const Endpoint&)>& traffic_at) {
   std::string lines;
-  for (const auto& [application, suspects] : suspects_)
-    lines += fmt::format("{} {}\n", application.to_string(), suspects.size());
+  for (const auto& [application, prober] : probers_) {
+    const Traffic traffic = traffic_at(application);
+    prober->set_last_read(traffic.last_read);
+    if (!prober->is_passed_over()) continue;
+    WeakPermits held(orphans_.held().begin(), orphans_.held().end());
+    prober->list_held(held);
+    lines += fmt::format("{} {}\n", application.to_string(), traffic.unread + held.size());
+  }
+  if (record_) write_record(lines);
+}
+
+void Limbo::write_record(const std::string& lines) {
   if (std::exchange(recorded_, lines) == lines) return;
   try {
     write_file(*record_, lines);
@@ -235,10 +238,6 @@ void Limbo::write_record() {
 
 void Limbo::on_silence(const Endpoint& application) {
   if (Prober* prober = find(application)) prober->probe_soon();
-}
-
-void Limbo::on_read(const Endpoint& application) {
-  if (Prober* prober = find(application)) prober->on_read();
 }
 
 bool Limbo::bars(const Endpoint& application) const {

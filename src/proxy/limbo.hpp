@@ -1,5 +1,5 @@
 // Holds the permits of requests that may lie unread at an application, and whose connections are gone: reset
-// in a partition, or lost with a worker or with this gateway's previous run. It also bars an application that
+// in a partition, or lost with a shard or with this gateway's previous run. It also bars an application that
 // has stopped reading.
 //
 // Both rest on a probe: the gateway connects, and closes its side without a byte. That is no request. A
@@ -27,6 +27,12 @@ using WeakPermits = std::set<std::weak_ptr<void>, std::owner_less<>>;
 
 class Limbo {
  public:
+  /// The requests at one application whose permits are held elsewhere.
+  struct Traffic {
+    size_t unread = 0;
+    Instant last_read;
+  };
+
   /// Each application is barred until it has caught up with what it was sent before, and `cooling` has
   /// passed. `record` is a file that a reboot removes, where each run tells the next of barred applications.
   /// `orphans` are the files for Orphans.
@@ -39,8 +45,8 @@ class Limbo {
 
   /// Keeps a permit until that application has caught up.
   void hold(SharedPermit permit, const Endpoint& application);
-  /// For a request that may have gone to any of them.
-  void hold_for_all(const SharedPermit& permit);
+  /// For a request whose shard has died, so that the kernel may have kept its connection.
+  void hold_orphaned(const SharedPermit& permit, const std::function<bool(const Endpoint&)>& may_have_it);
   /// For the requests of the previous run. Call it right after the start.
   void inherit(const std::vector<SharedPermit>& permits);
   /// For requests of which another node tells, at any time. Some of the permits may be held already.
@@ -48,9 +54,8 @@ class Limbo {
   /// `listener` hears what a next run would have to watch, four times a second.
   void on_listing(Orphans::Listener listener) { orphans_.on_listing(std::move(listener)); }
 
-  /// Call it before the workers are told that these are barred. Of the permits that `in_use` lists and those
-  /// held here, only the present ones can then belong to such an application.
-  void on_barring(const std::set<Endpoint>& barred, const std::function<WeakPermits()>& in_use);
+  /// Call it several times a second.
+  void review(const std::function<Traffic(const Endpoint&)>& traffic_at);
 
   /// A request has waited a while with no sign that it was read.
   void on_silence(const Endpoint& application);
@@ -58,8 +63,6 @@ class Limbo {
   void on_unconfirmed(const Orphans::Connection& connection, const SharedPermit& permit) {
     orphans_.foresee(connection, permit);
   }
-  /// One has been read.
-  void on_read(const Endpoint& application);
 
   /// Whether nothing may be sent to it: after the start, and while it leaves a probe unanswered for long.
   [[nodiscard]] bool bars(const Endpoint& application) const;
@@ -73,15 +76,13 @@ class Limbo {
 
   [[nodiscard]] Prober* find(const Endpoint& application) const;
 
-  void write_record();
+  void write_record(const std::string& lines);
 
   Loop& loop_;
   std::optional<Path> record_;
   std::optional<std::string> recorded_;
   /// The most that the previous run left unread at each application that it had barred.
   std::map<Endpoint, size_t> left_unread_;
-  /// For each that the workers pass over, the permits of the requests that it may have.
-  std::map<Endpoint, WeakPermits> suspects_;
   std::map<Endpoint, std::unique_ptr<Prober>> probers_;
   Orphans orphans_;
 };

@@ -17,7 +17,7 @@ namespace {
 constexpr Duration kPeriod = 500ms;
 constexpr Duration kListingPeriod = 250ms;
 constexpr Duration kTimerSlack = 50ms;
-/// The requests of a worker's last 0.25 to 0.5 s leave no orphan. At a process that has been frozen for
+/// The requests of a shard's last 0.25 to 0.5 s leave no orphan. At a process that has been frozen for
 /// longer, those that do stand for them.
 constexpr size_t kPermitsForEachOrphan = 4;
 

@@ -1,6 +1,6 @@
-// The connections that a dead worker has left to the kernel.
+// The connections that a dead shard has left to the kernel.
 //
-// A worker that has waited long for a confirmation sees to it that its death closes the connection, and does
+// A shard that has waited long for a confirmation sees to it that its death closes the connection, and does
 // not reset it. The kernel then keeps that connection until the application speaks or closes, or for
 // net.ipv4.tcp_fin_timeout. So it shows a request that lies unread at one frozen process of a running server.
 // Once the kernel has given one up, the application's end is watched instead. So it is for those that
@@ -29,7 +29,7 @@ class Orphans {
   /// Each of the `files` is a whole copy, and none waits for another.
   Orphans(Loop& loop, std::function<bool(const Endpoint&)> is_application, const std::vector<Path>& files);
 
-  /// A worker's death would make an orphan of this connection, for as long as that permit is held.
+  /// A shard's death would make an orphan of this connection, for as long as that permit is held.
   void foresee(const Connection& connection, std::weak_ptr<void> permit);
 
   /// Keeps a permit while the connections to applications that are orphans now may need it.

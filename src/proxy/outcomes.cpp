@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/random.hpp"
+
 namespace seawall::proxy {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"bad_key", 400, false, "Send one idempotency key of 1 to 255 characters."},
     {"head_too_large", 431, true, "The request line and fields are limited to 32 KiB and 200 fields."},
     {"unsupported", 501, true, "CONNECT, and transfer codings other than chunked, are not supported."},
+    {"misdirected", 421, true,
+     "That host is not served on this connection. With TLS, the server name must be the same as the Host."},
     {"too_slow", 408, true, "The request did not arrive in time."},
     {"over_cap", 503, false, "The service is at its limit. The request was not carried out."},
     {"slow_down", 503, false,
@@ -48,8 +52,8 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
 }};
 
 constexpr std::array<std::string_view, kEndingCount> kEndings = {
-    "client_closed", "finished",  "broken",   "tls_failed", "answer_cut", "idle",      "silent",
-    "stalled",       "trickling", "flooding", "banned",     "evicted",    "overloaded"};
+    "client_closed", "finished",  "broken",   "tls_failed", "answer_cut", "idle",       "silent",
+    "stalled",       "trickling", "flooding", "banned",     "evicted",    "overloaded", "refused"};
 
 const Wording& wording(Refusal refusal) {
   return kRefusals.at(static_cast<size_t>(refusal));
@@ -98,6 +102,15 @@ std::uint64_t Counters::unavailable() const {
     if (kRefusals.at(i).status == 503) total += values.at(kFirstRefusal + i);
   }
   return total;
+}
+
+ServiceCounts& Counters::service(std::string_view name) {
+  const std::uint64_t hash = stable_hash(name);
+  OfService& place = *std::find_if(services.begin(), services.end() - 1, [&](const OfService& some) {
+    return some.name_hash == hash || some.name_hash == 0;
+  });
+  place.name_hash = hash;
+  return place.counts;
 }
 
 std::string_view to_string(Ending ending) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/service_counts.hpp"
 #include "proxy/http/message.hpp"
 
 namespace seawall::proxy {
@@ -16,6 +17,7 @@ enum class Refusal : std::uint8_t {
   bad_key,
   head_too_large,
   unsupported,
+  misdirected,
   too_slow,
   over_cap,
   slow_down,
@@ -31,7 +33,7 @@ enum class Refusal : std::uint8_t {
   outcome_unknown,
   application_timeout,
 };
-constexpr size_t kRefusalCount = 18;
+constexpr size_t kRefusalCount = static_cast<size_t>(Refusal::application_timeout) + 1;
 
 std::string_view to_string(Refusal refusal);
 std::optional<Refusal> refusal_named(std::string_view name);
@@ -54,8 +56,9 @@ enum class Ending : std::uint8_t {
   banned,
   evicted,     ///< To make room for other sources.
   overloaded,  ///< Its worker could not begin its handshake in time.
+  refused,     ///< A passthrough connection that reached no application.
 };
-constexpr size_t kEndingCount = 13;
+constexpr size_t kEndingCount = static_cast<size_t>(Ending::refused) + 1;
 
 std::string_view to_string(Ending ending);
 /// Whether the other end may take what it has been sent as complete.
@@ -63,10 +66,10 @@ constexpr bool is_orderly(Ending ending) {
   return ending == Ending::client_closed || ending == Ending::finished || ending == Ending::idle;
 }
 
-/// All counters in one array, so that they cross from a worker and add up in one line.
+/// All counters in plain arrays, so that they cross from a shard as bytes.
 class Counters {
  public:
-  static constexpr size_t kFirstRefusal = 10;
+  static constexpr size_t kFirstRefusal = 12;
 
   /// Answers of the application, by the first digit of their status.
   std::uint64_t& answers(int status_class) { return values[status_class - 2]; }
@@ -81,6 +84,10 @@ class Counters {
   std::uint64_t* futile_retries(int status) {
     return status == 429 ? &values[8] : status == 503 ? &values[9] : nullptr;
   }
+  /// Clients' connections that ended before any request, or for trickling one.
+  std::uint64_t& unused_connections() { return values[10]; }
+  /// Of passthrough connections, in both directions.
+  std::uint64_t& passed_bytes() { return values[11]; }
   std::uint64_t& refusals(Refusal refusal) { return values[kFirstRefusal + static_cast<size_t>(refusal)]; }
   std::uint64_t& endings(Ending ending) {
     return values[kFirstRefusal + kRefusalCount + static_cast<size_t>(ending)];
@@ -88,7 +95,15 @@ class Counters {
   /// The refusals that are sent as 503.
   [[nodiscard]] std::uint64_t unavailable() const;
 
+  ServiceCounts& service(std::string_view name);
+
+  struct OfService {
+    std::uint64_t name_hash = 0;  ///< 0 while the place is free.
+    ServiceCounts counts;
+  };
+
   std::array<std::uint64_t, kFirstRefusal + kRefusalCount + kEndingCount> values{};
+  std::array<OfService, 64> services{};  ///< As many as a mesh may have.
 };
 
 }  // namespace seawall::proxy

@@ -15,9 +15,9 @@ Setup make_setup(const config::MeshConfig& mesh) {
   for (const config::Member* member : mesh.members()) protect(member->address);
   for (const config::Gateway* gateway : mesh.gateways()) setup.gateways.push_back(gateway->id);
   for (const config::Service& service : mesh.services) setup.service_ports.push_back(service.endpoint.port);
-  for (const config::Site& site : mesh.sites) {
-    setup.sites.push_back(site.id);
-    for (const config::Neighbour& neighbour : site.neighbours) {
+  for (const config::Machine* machine : mesh.machines()) {
+    setup.sites.push_back(machine->id);
+    for (const config::Neighbour& neighbour : machine->neighbours) {
       protect(neighbour.address);
       protect(neighbour.local_address);
     }

@@ -161,8 +161,8 @@ void GatewayEnd::block(const IpAddress& source, Duration lifetime) {
   shell_->block(source, lifetime);
 }
 
-bool GatewayEnd::protects(const IpAddress& source) const {
-  return shell_->partners().contains(source);
+const Partners& GatewayEnd::partners() const {
+  return shell_->partners();
 }
 
 }  // namespace seawall::rollout

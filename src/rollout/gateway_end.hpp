@@ -16,6 +16,8 @@ class Node;
 
 namespace seawall::rollout {
 
+class Partners;
+
 constexpr size_t kMaxSampledClients = 1024;
 
 /// The connections of a gateway that look like real clients'.
@@ -35,8 +37,8 @@ class GatewayEnd {
   /// Asks for a rule in the list "abusers" that drops `source` for `lifetime`. A repeat renews it. Protected
   /// addresses are left out, and a request may be lost when the controllers change leader.
   void block(const IpAddress& source, Duration lifetime);
-  /// Whether the list "protected" holds it. The list is kept on disk, for a start without controllers.
-  [[nodiscard]] bool protects(const IpAddress& source) const;
+  /// The list "protected". It is kept on disk, for a start without controllers.
+  [[nodiscard]] const Partners& partners() const;
 
  private:
   class Shell;

@@ -20,7 +20,7 @@ void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask) {
   answer.set_released(released_.value);
   answer.set_released_term(released_term_.value);
   answer.set_newest(archive_.newest().value);
-  send_lease_datagram(mesh_, site, std::move(answer));
+  send_lease_datagram(mesh_, site, answer);
   feed_.handle_ask(site, ask);
 }
 
@@ -75,7 +75,7 @@ void GatewayLogic::ask(NodeId controller, Instant now) {
   ask.set_released(released_.value);
   ask.set_in_service(vouches_);
   ask.set_partners_digest(partners_.digest());
-  send_lease_datagram(mesh_, controller, std::move(ask));
+  send_lease_datagram(mesh_, controller, ask);
 }
 
 }  // namespace seawall::rollout

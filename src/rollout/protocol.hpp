@@ -36,8 +36,6 @@ using config::NodeId;
 using config::Role;
 using rules::Version;
 
-constexpr std::uint32_t kWireFormat = 1;
-
 /// Leaves 300 ms of the promised 2 s for the withdrawal, and for clocks that run at different rates.
 constexpr Duration kLease = 1700ms;
 /// Longer than an election of the controllers.
@@ -106,17 +104,9 @@ void set_roster(Numbers* numbers, const Roster& roster) {
   for (const NodeId id : roster) numbers->Add(id.value);
 }
 
-template <class Message>
-std::string encode(Message& message) {
-  message.set_format(kWireFormat);
+std::string encode(const auto& message) {
   return message.SerializeAsString();
 }
-
-template <class Message>
-std::optional<Message> decode(ByteView payload) {
-  auto message = mesh::decode<Message>(payload);
-  if (message && message->format() != kWireFormat) return std::nullopt;
-  return message;
-}
+using mesh::decode;
 
 }  // namespace seawall::rollout

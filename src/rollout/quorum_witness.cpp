@@ -27,7 +27,7 @@ void QuorumWitness::tick(store::Term term, const Claims& claims, Instant now) {
       answer.set_newest(state->head());
       if (!vouches) answer.Clear();
       answer.set_leader_term(term.value);
-      send_lease_datagram(mesh_, to, std::move(answer));
+      send_lease_datagram(mesh_, to, answer);
     }
   }));
 }

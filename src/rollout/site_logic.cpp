@@ -106,7 +106,7 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_in_service(lease_.until() > now);
   ask.set_room_for_rules(capacity_.rules);
   ask.set_room_for_detailed_rules(capacity_.detailed_rules);
-  send_lease_datagram(mesh_, peer.id, std::move(ask));
+  send_lease_datagram(mesh_, peer.id, ask);
 }
 
 void SiteLogic::override_until(Instant until) {

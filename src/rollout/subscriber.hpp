@@ -47,7 +47,7 @@ std::optional<Instant> asked_at(const wire::Answer& answer, const mesh::Mesh& me
 wire::Answer vouch_for(const wire::Ask& ask);
 
 template <class Message>
-void send_lease_datagram(mesh::Mesh& mesh, NodeId to, Message message) {
+void send_lease_datagram(mesh::Mesh& mesh, NodeId to, const Message& message) {
   mesh.send_datagram(to, mesh::Topic::lease, as_bytes(encode(message)));
 }
 

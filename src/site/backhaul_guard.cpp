@@ -12,7 +12,7 @@ constexpr Duration kPeriod = 200ms;
 constexpr const char* kScriptName = "backhaul.nft";
 
 Backhaul backhaul_of(const node::Node& node) {
-  return {node.config(), *node.config().find_site(node.self().id)};
+  return {node.config(), *node.config().find_machine(node.self().id)};
 }
 
 void run_script(const Path& file, const std::string& script) {

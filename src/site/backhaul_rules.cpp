@@ -62,14 +62,16 @@ std::string element(const std::string& set, const IpAddress& address, const std:
 
 }  // namespace
 
-Backhaul::Backhaul(const config::MeshConfig& mesh, const config::Site& self) : site(self) {
+Backhaul::Backhaul(const config::MeshConfig& mesh, const config::Machine& self) : site(self) {
   for (const config::Member* member : mesh.members()) {
     if (member->role != config::Role::site) nodes.insert(member->address);
   }
   hidden = nodes;
   for (const config::Origin& origin : mesh.origins) {
     for (const auto& [service, applications] : origin.applications) {
-      for (const Endpoint& application : applications) hidden.insert(application.address);
+      for (const config::Application& application : applications) {
+        if (const auto* address = std::get_if<IpAddress>(&application.host)) hidden.insert(*address);
+      }
     }
   }
   for (const config::Neighbour& neighbour : site.neighbours) hidden.erase(neighbour.local_address);

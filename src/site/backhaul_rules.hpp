@@ -16,11 +16,11 @@ namespace seawall::site {
 
 /// What the rules need of mesh.toml.
 struct Backhaul {
-  Backhaul(const config::MeshConfig& mesh, const config::Site& self);
+  Backhaul(const config::MeshConfig& mesh, const config::Machine& self);
 
-  config::Site site;
+  config::Machine site;
   std::set<IpAddress> nodes;   ///< Gateways and controllers.
-  std::set<IpAddress> hidden;  ///< Those, and the applications.
+  std::set<IpAddress> hidden;  ///< Those, and the applications that are given by address.
 };
 
 struct BackhaulRules {

@@ -3,24 +3,29 @@
 #include "base/error.hpp"
 
 namespace seawall::site {
+namespace {
+
+steering::Received received_on(const filter::LinkCounters& link) {
+  // Not closed_port, since the rules leave a service's port open at every address of its prefix.
+  filter::Tally junk = link[filter::Verdict::wrong_protocol];
+  junk += link[filter::Verdict::fragment];
+  return {link.offered().packets, link.offered().bytes, link.passed().packets, link.passed().bytes, junk.packets, junk.bytes};
+}
+
+}  // namespace
 
 Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease)
     : node_(node),
       rule_room_(node),
-      dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes, rule_room_.capacity()),
-      uplinks_(dataplane_, self()),
-      tunnels_(node.loop(), node.mesh(), node.config(), uplinks_, std::move(on_arrival)),
-      rules_(node, rule_hooks(std::move(on_lease))) {
-  dataplane_.on_packet([this](const filter::CleanPacket& packet) {
-    if (is_forwarded(packet.verdict)) uplinks_.note(packet);
-    tunnels_.handle_packet(packet);
-  });
-}
+      dataplane_(node.loop(), node.config(), self(), flows::kMaxPacketBytes, node.mesh().hash_seed(),
+                 rule_room_.capacity()),
+      forwarding_(node, dataplane_, std::move(on_arrival)),
+      rules_(node, rule_hooks(std::move(on_lease))) {}
 
 void Carrier::attach() {
   dataplane_.attach();
   attached_ = true;
-  tunnels_.ask_for_replies();
+  tunnels().ask_for_replies();
 }
 
 Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone) {
@@ -39,14 +44,12 @@ Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function
           .on_passed = std::move(on_passed),
           .on_alone = std::move(on_alone),
           .serves_until = [this] { return gate_.announce_until(Clock::now()); },
-          .forwarded = [this] { return tunnels_.forwarded_packets(); }};
+          .forwarded = [this] { return tunnels().forwarded_packets(); }};
 }
 
 std::vector<steering::Received> Carrier::received() {
   std::vector<steering::Received> totals;
-  for (const filter::LinkCounters& link : dataplane_.counters())
-    totals.push_back(
-        {link.offered().packets, link.offered().bytes, link.passed().packets, link.passed().bytes});
+  std::ranges::transform(dataplane_.counters(), std::back_inserter(totals), received_on);
   return totals;
 }
 

@@ -6,9 +6,9 @@
 #include "node/node.hpp"
 #include "rollout/site_end.hpp"
 #include "site/baton.hpp"
+#include "site/forwarding.hpp"
 #include "site/lease_gate.hpp"
 #include "site/rule_room.hpp"
-#include "site/uplinks.hpp"
 #include "steering/site/load_meter.hpp"
 
 namespace seawall::site {
@@ -24,7 +24,7 @@ class Carrier {
   /// lease.
   Baton::Hooks baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone);
 
-  [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
+  [[nodiscard]] const config::Machine& self() const { return *node_.config().find_machine(node_.self().id); }
   [[nodiscard]] bool is_frozen() const { return frozen_; }
   /// Attached and not yet frozen.
   [[nodiscard]] bool is_on_duty() const { return attached_ && !frozen_; }
@@ -32,8 +32,8 @@ class Carrier {
   [[nodiscard]] std::vector<steering::Received> received();
 
   filter::Dataplane& dataplane() { return dataplane_; }
-  Uplinks& uplinks() { return uplinks_; }
-  flows::SiteEnd& tunnels() { return tunnels_; }
+  Forwarding& forwarding() { return forwarding_; }
+  flows::SiteEnd& tunnels() { return forwarding_.tunnels(); }
   RuleRoom& rule_room() { return rule_room_; }
   LeaseGate& gate() { return gate_; }
 
@@ -46,8 +46,7 @@ class Carrier {
   bool frozen_ = false;
   RuleRoom rule_room_;
   filter::Dataplane dataplane_;
-  Uplinks uplinks_;
-  flows::SiteEnd tunnels_;
+  Forwarding forwarding_;
   LeaseGate gate_;
   rollout::SiteEnd rules_;
 };

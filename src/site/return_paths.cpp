@@ -7,23 +7,27 @@ namespace {
 
 constexpr size_t kClientsInAGeneration = 200'000;
 
+ReturnPaths::Path path_back(const filter::CleanPacket& packet) {
+  ReturnPaths::Path path{packet.interface, static_cast<std::uint8_t>(packet.header.size())};
+  std::ranges::copy(packet.header, path.header.begin());
+  const auto source = path.header.begin() + sizeof(packet::Mac);
+  std::swap_ranges(path.header.begin(), source, source);
+  return path;
+}
+
 }  // namespace
 
-void ReturnPaths::note(const filter::CleanPacket& packet) {
+void ReturnPaths::note(const filter::CleanPacket& packet, Instant now) {
+  if (packet.interface == 0) return;
   if (packet.verdict == filter::Verdict::too_big) return;  // some router's, by a way of its own
   const std::pair key(packet.flow.client, packet.link);
-  Path& path = latest_[packet.link];
-  path.size = packet.third_party_header.size();
-  if (path.size == 0) {
-    speaker_carries_.set(packet.link);
+  if (packet.is_from_speaker) {
+    speakers_[packet.link] = {path_back(packet), now};
     if (!newer_.empty()) newer_.erase(key);
     if (!older_.empty()) older_.erase(key);
     return;
   }
-  path.interface = packet.interface;
-  std::ranges::copy(packet.third_party_header, path.header.begin());
-  const auto source = path.header.begin() + sizeof(packet::Mac);
-  std::swap_ranges(path.header.begin(), source, source);
+  const Path& path = latest_[packet.link] = path_back(packet);
   if (newer_.size() >= kClientsInAGeneration) older_ = std::exchange(newer_, {});
   newer_.insert_or_assign(key, path);
 }
@@ -35,8 +39,13 @@ const ReturnPaths::Path* ReturnPaths::find(std::uint32_t client, filter::LinkInd
   return nullptr;
 }
 
+const ReturnPaths::Path* ReturnPaths::to_speaker(filter::LinkIndex link, Instant now) const {
+  const Speaker& speaker = speakers_[link];
+  return speaker.path.size != 0 && now - speaker.heard < 1s ? &speaker.path : nullptr;
+}
+
 const ReturnPaths::Path* ReturnPaths::latest(filter::LinkIndex link) const {
-  return speaker_carries_[link] || latest_[link].size == 0 ? nullptr : &latest_[link];
+  return speakers_[link].path.size != 0 || latest_[link].size == 0 ? nullptr : &latest_[link];
 }
 
 }  // namespace seawall::site

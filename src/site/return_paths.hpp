@@ -1,11 +1,9 @@
-// The way back to clients whose packets a link's BGP speaker does not carry itself: behind a route server, a
-// speaker some hops away, or a session over IPv6. A reply goes to the router that brought the request, as the
-// filter's SYN-ACK did.
+// The Ethernet headers that replies need. A reply goes to the router that brought the request, as the
+// filter's SYN-ACK did. Mostly that is the link's BGP speaker. It is another behind a route server, a speaker
+// some hops away, or a session over IPv6, and then it is remembered for each client.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-
-#include <bitset>
 
 #include "filter/dataplane.hpp"
 
@@ -19,20 +17,28 @@ class ReturnPaths {
     std::array<std::uint8_t, 22> header{};  ///< Ethernet and up to two VLAN tags, as a reply needs them.
   };
 
-  void note(const filter::CleanPacket& packet);
+  void note(const filter::CleanPacket& packet, Instant now);
   /// Null if the link's speaker carried this client, or it has not been seen there lately.
   [[nodiscard]] const Path* find(std::uint32_t client, filter::LinkIndex link) const;
+  /// Null unless the link's speaker has brought a packet within the last second, so a router that has been
+  /// replaced is not written to for long.
+  [[nodiscard]] const Path* to_speaker(filter::LinkIndex link, Instant now) const;
   /// The path of the link's latest packet, or null if the speaker has shown that it carries traffic itself.
   [[nodiscard]] const Path* latest(filter::LinkIndex link) const;
 
  private:
   using Paths = absl::flat_hash_map<std::pair<std::uint32_t, filter::LinkIndex>, Path>;
 
+  struct Speaker {
+    Path path;
+    Instant heard;
+  };
+
   // When the newer is full, the older is forgotten.
   Paths newer_;
   Paths older_;
   std::array<Path, 256> latest_{};
-  std::bitset<256> speaker_carries_;
+  std::array<Speaker, 256> speakers_{};
 };
 
 }  // namespace seawall::site

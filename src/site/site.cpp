@@ -48,7 +48,7 @@ class Site {
         if (session.exporting) announced.insert(session.neighbour);
       }
       carrier_.dataplane().set_announced(std::move(announced));
-      carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
+      carrier_.forwarding().update(carrier_.self(), announcer_.sessions());
       apply_gate(Clock::now());
     });
     publish();
@@ -89,7 +89,9 @@ class Site {
             .prefer_gateways =
                 [this](std::set<config::NodeId> gateways) {
                   carrier_.tunnels().prefer_gateways(std::move(gateways));
-                }};
+                },
+            .share = [this](size_t machines) { carrier_.dataplane().share_limits(machines); },
+            .filter = std::bind_front(&announce::Announcer::set_filters, &announcer_)};
   }
 
   /// Until when the process that has the traffic can serve. A successor does not know that at first.
@@ -150,7 +152,7 @@ class Site {
     node_.on_reload([this] { carrier_.dataplane().reconfigure(node_.config(), carrier_.self()); });
     node_.on_reload([this] {
       announcer_.reconfigure();
-      carrier_.uplinks().update(carrier_.self(), announcer_.sessions());
+      carrier_.forwarding().update(carrier_.self(), announcer_.sessions());
       apply_gate(Clock::now());
     });
     node_.on_shutdown([this](std::function<void()> done) {
@@ -239,6 +241,7 @@ class Site {
         sessions.push_back({{"neighbour", session.neighbour},
                             {"established", session.established},
                             {"exporting", session.exporting},
+                            {"flowspec_rules", session.flow_rules},
                             {"detail", session.detail}});
       }
       return http::Json{{"run", run_name()},
@@ -254,6 +257,8 @@ class Site {
         metrics.gauge("bgp_session_up", "Whether the session is established.", session.established ? 1 : 0,
                       labels);
         metrics.gauge("bgp_announcing", "Whether the neighbour has our prefixes.", session.exporting ? 1 : 0,
+                      labels);
+        metrics.gauge("bgp_flowspec_rules", "Flowspec rules that the neighbour has.", session.flow_rules,
                       labels);
       }
     });

@@ -5,6 +5,7 @@
 #include "site/carrier.hpp"
 #include "site/site.hpp"
 #include "steering/site/load_report.hpp"
+#include "steering/site/siblings.hpp"
 
 namespace seawall::site {
 namespace {
@@ -17,16 +18,24 @@ class Understudy {
             node_, [](const flows::Arrival&) {}, [this] { apply_gate(Clock::now()); }),
         baton_(node_.loop(), channel, Baton::Part::taker,
                carrier_.baton_hooks([this] { node_.stop(); }, [this] { node_.stop(); })),
-        measured_(carrier_.self()),
+        measured_(*node_.config().find_site(carrier_.self().site)),
         meter_(measured_),
         ticker_(node_.loop(), 50ms, [this](Instant now) { apply_gate(now); }),
-        reporter_(node_.loop(), 1s, [this](Instant now) { report_load(now); }) {
-    const config::Site& site = carrier_.self();
+        reporter_(node_.loop(), 1s, [this](Instant now) {
+          take_share(now);
+          report_load(now);
+        }) {
+    node_.mesh().on_receive(mesh::Topic::siblings, [this](const mesh::Peer& from, ByteView payload) {
+      auto answer = mesh::decode<steering::wire::Siblings>(payload);
+      if (from.role == config::Role::gateway && answer)
+        siblings_.on_answer(from.id, std::move(*answer), Clock::now());
+    });
+    const config::Machine& site = carrier_.self();
     announce::check_passwords(site);  // for the successor
     extend_backhaul_rules(node_);
     // It cannot see the BGP sessions, so each reply leaves by the link on which its request came.
-    carrier_.uplinks().update(site,
-                              std::vector(site.neighbours.size(), announce::Session{.established = true}));
+    carrier_.forwarding().update(site,
+                                 std::vector(site.neighbours.size(), announce::Session{.established = true}));
   }
 
   void run() { node_.run(); }
@@ -36,6 +45,18 @@ class Understudy {
     if (carrier_.tunnels().caught_up()) carrier_.gate().set_caught_up();
     carrier_.gate().set_cut_off(carrier_.tunnels().is_cut_off(), now);
     carrier_.dataplane().serve_until(carrier_.gate().serve_until(now, false));
+  }
+
+  /// The site's limits and capacity are divided among its machines in service.
+  void take_share(Instant now) {
+    if (measured_.machines.size() == 1) return;
+    steering::wire::Standing standing;
+    standing.set_in_service(true);
+    for (const mesh::Peer& gateway : node_.mesh().peers(config::Role::gateway))
+      steering::send_latest(node_.mesh(), gateway.id, mesh::Topic::siblings, standing.SerializeAsString());
+    const size_t machines = siblings_.machines_in_service(measured_.machines.size(), now);
+    meter_.share_with(machines);
+    carrier_.dataplane().share_limits(machines);
   }
 
   void report_load(Instant now) {
@@ -52,6 +73,7 @@ class Understudy {
   Baton baton_;
   config::Site measured_;  // The links as the filter has them, whatever is reloaded.
   steering::LoadMeter meter_;
+  steering::Siblings siblings_;
   Ticker ticker_;
   Ticker reporter_;
 };

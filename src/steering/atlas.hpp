@@ -8,16 +8,22 @@ namespace seawall::steering {
 /// A network that sends us traffic: an AS number or, above 2^32, a block of addresses that the atlas lacks.
 using SourceId = std::uint64_t;
 
+/// Where a client is.
+struct Source {
+  SourceId id = 0;
+  Prefix prefix;  ///< As it is routed.
+};
+
 struct Atlas {
   asmap::Graph graph{{}};
   asmap::PrefixTable prefixes;
 
   /// An address of no known AS counts under its /16, or for IPv6 its /32.
-  [[nodiscard]] SourceId source_of(const IpAddress& address) const {
-    if (const auto asn = prefixes.find(address)) return *asn;
+  [[nodiscard]] Source source_of(const IpAddress& address) const {
+    if (const auto found = prefixes.match(address)) return {found->second, found->first};
     SourceId block = address.is_v4() ? 1 << 16 : 2;
     for (const std::uint8_t byte : address.bytes().first(address.is_v4() ? 2 : 4)) block = block << 8 | byte;
-    return block;
+    return {block, Prefix(address, address.is_v4() ? 16 : 32)};
   }
 };
 

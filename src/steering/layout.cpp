@@ -5,14 +5,15 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 
 #include "base/error.hpp"
 
 namespace seawall::steering {
 namespace {
 
-constexpr std::array<std::string_view, kLeverCount> kLeverNames{"announce", "prepend-1", "prepend-2",
-                                                                "prepend-3", "withdraw"};
+constexpr std::array<std::string_view, kActionCount> kActionNames{"announce", "prepend-1", "prepend-2",
+                                                                  "prepend-3", "withdraw"};
 constexpr double kZoneWidthKm = 3000;
 
 /// Merges the two closest groups, by mean distance between their sites, until none are close and few are
@@ -56,18 +57,19 @@ Location centre_of(const std::vector<SiteIndex>& group, const std::vector<Layout
 
 }  // namespace
 
-std::string_view to_string(Lever lever) {
-  return kLeverNames[static_cast<size_t>(lever)];
+std::string_view to_string(ExportAction action) {
+  return kActionNames[static_cast<size_t>(action)];
 }
 
-Lever parse_lever(std::string_view text) {
-  const auto* found = std::ranges::find(kLeverNames, absl::AsciiStrToLower(std::string(text)));
-  if (found == kLeverNames.end())
-    throw InputError("\"{}\" is not one of {}", text, fmt::join(kLeverNames, ", "));
-  return static_cast<Lever>(found - kLeverNames.begin());
+ExportAction parse_action(std::string_view text) {
+  const auto* found = std::ranges::find(kActionNames, absl::AsciiStrToLower(std::string(text)));
+  if (found == kActionNames.end())
+    throw InputError("\"{}\" is not one of {}", text, fmt::join(kActionNames, ", "));
+  return static_cast<ExportAction>(found - kActionNames.begin());
 }
 
-Layout::Layout(const std::vector<config::Site>& configured) {
+Layout::Layout(const std::vector<config::Site>& configured, announce::RuleCounts counts)
+    : rule_counts(counts) {
   for (const config::Site& from : configured) {
     const auto index = static_cast<SiteIndex>(sites.size());
     Site& site = sites.emplace_back(
@@ -77,10 +79,17 @@ Layout::Layout(const std::vector<config::Site>& configured) {
       links.push_back({neighbour.name, index, neighbour.asn, neighbour.relation == config::Relation::transit,
                        neighbour.capacity_gbps > 0 ? neighbour.capacity_gbps * 1e9 : site.capacity_bps,
                        neighbour.bgp.graceful_shutdown_s > 0});
+      links.back().filter_rules = announce::rule_budget(from, neighbour);
     }
   }
   if (links.size() > kMaxLinks)
     throw InputError("steering takes at most {} BGP neighbours in all", kMaxLinks);
+  std::map<config::Asn, NeighbourIndex> numbers;
+  for (size_t link = 0; link < links.size(); ++link) {
+    links[link].neighbour = numbers.try_emplace(links[link].asn, numbers.size()).first->second;
+    neighbours.resize(numbers.size());
+    neighbours[links[link].neighbour].push_back(link);
+  }
   for (const std::vector<SiteIndex>& group : cluster(sites)) {
     for (const SiteIndex site : group) sites[site].zone = zones.size();
     zones.push_back({group, centre_of(group, sites)});
@@ -106,20 +115,28 @@ std::string Layout::link_name(LinkIndex link) const {
   return sites[links[link].site].name + "/" + links[link].name;
 }
 
-bool Layout::is_dark(SiteIndex site, const Levers& levers) const {
-  return std::ranges::all_of(sites[site].links,
-                             [&](LinkIndex link) { return levers[link] == Lever::withdraw; });
+double Layout::km_from(ZoneIndex zone, const Site& site) const {
+  const Zone& from = zones[zone];
+  if (site.zone != zone) return distance_km(from.centre, site.location);
+  double sum = 0;
+  for (const SiteIndex member : from.sites) sum += distance_km(from.centre, sites[member].location);
+  return sum / static_cast<double>(from.sites.size());
 }
 
-bool Layout::has_transit(SiteIndex site, const Levers& levers) const {
+bool Layout::is_dark(SiteIndex site, const ExportActions& actions) const {
+  return std::ranges::all_of(sites[site].links,
+                             [&](LinkIndex link) { return actions[link] == ExportAction::withdraw; });
+}
+
+bool Layout::has_transit(SiteIndex site, const ExportActions& actions) const {
   return std::ranges::any_of(sites[site].links, [&](LinkIndex link) {
-    return links[link].transit && levers[link] != Lever::withdraw;
+    return links[link].transit && actions[link] != ExportAction::withdraw;
   });
 }
 
-size_t Layout::sites_with_transit(const Levers& levers) const {
+size_t Layout::sites_with_transit(const ExportActions& actions) const {
   size_t count = 0;
-  for (size_t site = 0; site < sites.size(); ++site) count += has_transit(site, levers);
+  for (size_t site = 0; site < sites.size(); ++site) count += has_transit(site, actions);
   return count;
 }
 

@@ -16,9 +16,15 @@ struct Stamp {
   auto operator<=>(const Stamp&) const = default;
 };
 
-/// Of one site's last commands: a pin's by its neighbour, and the drain's under kDrain.
+/// Of one site's last commands: a pin's by its neighbour, the drain's under kDrain, and each machine's
+/// drain's under drain_of().
 using Stamps = std::map<std::string, Stamp>;
 constexpr const char* kDrain = "";
+constexpr char kMachineMark = '/';  ///< No neighbour's name has one.
+
+inline std::string drain_of(const std::string& machine) {
+  return kMachineMark + machine;
+}
 
 inline Stamp stamp_of(const Stamps& stamps, const std::string& subject) {
   const auto found = stamps.find(subject);

@@ -12,6 +12,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Decision::Change, link, from, to, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FloodSize, before_bps, peak_bps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Stamp, term, count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Figures, missed_share, utilisation)
+NLOHMANN_JSON_SERIALIZE_ENUM(Enforcement, {{Enforcement::unknown, "unknown"},
+                                           {Enforcement::enforces, "enforces"},
+                                           {Enforcement::ignores, "ignores"}})
 
 namespace {
 
@@ -32,10 +35,10 @@ Instant read_age(const json& age_s, Instant now) {
 }
 
 /// Only the links that are not plainly announced.
-json write_levers(const Levers& levers, const Layout& layout) {
+json write_actions(const ExportActions& actions, const Layout& layout) {
   json written = json::object();
-  for (size_t link = 0; link < levers.size(); ++link) {
-    if (levers[link] != Lever::announce) written[layout.link_name(link)] = to_string(levers[link]);
+  for (size_t link = 0; link < actions.size(); ++link) {
+    if (actions[link] != ExportAction::announce) written[layout.link_name(link)] = to_string(actions[link]);
   }
   return written;
 }
@@ -48,12 +51,59 @@ void for_each_link(const json& by_name, const Layout& layout, Take take) {
   }
 }
 
-Levers read_levers(const json& written, const Layout& layout) {
-  Levers levers(layout.links.size());
-  for_each_link(written, layout, [&](LinkIndex link, const json& lever) {
-    levers[link] = parse_lever(lever.get<std::string>());
+ExportActions read_actions(const json& written, const Layout& layout) {
+  ExportActions actions(layout.links.size());
+  for_each_link(written, layout, [&](LinkIndex link, const json& action) {
+    actions[link] = parse_action(action.get<std::string>());
   });
-  return levers;
+  return actions;
+}
+
+json write_epochs(const std::deque<Epoch>& epochs, const Layout& layout, Instant now) {
+  json written = json::array();
+  for (const Epoch& epoch : epochs)
+    written.push_back(
+        {{"age_s", age_of(epoch.began, now)}, {"levers", write_actions(epoch.actions, layout)}});
+  return written;
+}
+
+std::deque<Epoch> read_epochs(const json& written, const Layout& layout, Instant now) {
+  if (written.size() > kMaxSentEpochs)
+    throw InputError("a plan holds at most {} sent epochs", kMaxSentEpochs);
+  std::deque<Epoch> epochs;
+  for (const json& epoch : written)
+    epochs.push_back({read_age(epoch.at("age_s"), now), read_actions(epoch.at("levers"), layout)});
+  return epochs;
+}
+
+Prefix read_prefix(const json& text) {
+  const auto prefix = Prefix::parse(text.get<std::string>());
+  if (!prefix) throw InputError("a plan has a bad client prefix");
+  return *prefix;
+}
+
+json write_filters(const Upstream& upstream, const Layout& layout) {
+  json written = json::object();
+  for (size_t link = 0; link < upstream.filters.size(); ++link) {
+    const UpstreamFilter& filter = upstream.filters[link];
+    if (filter == UpstreamFilter{}) continue;
+    json& entry = written[layout.link_name(link)] = {{"drop_junk", filter.drop_junk},
+                                                     {"enforcement", upstream.enforcement[link]}};
+    if (filter.rest_bps) entry["rest_bps"] = *filter.rest_bps;
+    for (const Prefix& prefix : filter.known_clients) entry["known_clients"].push_back(prefix.to_string());
+  }
+  return written;
+}
+
+void read_filters(const json& written, Upstream& upstream, const Layout& layout) {
+  for_each_link(written, layout, [&](LinkIndex link, const json& entry) {
+    UpstreamFilter& filter = upstream.filters[link];
+    filter.drop_junk = entry.at("drop_junk");
+    if (entry.contains("rest_bps")) filter.rest_bps = entry.at("rest_bps").get<double>();
+    for (const json& prefix : entry.value("known_clients", json::array()))
+      filter.known_clients.push_back(read_prefix(prefix));
+    upstream.enforcement[link] = entry.at("enforcement");
+  });
 }
 
 /// A network is [source, activity, [first epoch, last epoch, link]...], with links numbered as in "links".
@@ -66,10 +116,10 @@ json write_learnt(const State& state, const Layout& layout, Instant now) {
     learnt["penalties"][layout.link_name(link)] = std::round(cisco);
     learnt["junos_penalties"][layout.link_name(link)] = std::round(junos);
   }
-  for (const Epoch& epoch : state.history.epochs) {
-    learnt["epochs"].push_back(
-        {{"age_s", age_of(epoch.began, now)}, {"levers", write_levers(epoch.levers, layout)}});
-  }
+  learnt["epochs"] = write_epochs(state.history.epochs, layout, now);
+  learnt["sent"] = write_epochs(state.history.sent, layout, now);
+  for (const auto& [prefix, seen] : state.upstream.clients.seen)
+    learnt["prefixes"].push_back({prefix.to_string(), std::round(100 * seen.activity) / 100, seen.link});
   const EpochNumber oldest = state.history.oldest;
   for (const auto& [source, network] : state.clients.networks) {
     json row{source, std::round(100 * network.activity) / 100};
@@ -87,11 +137,8 @@ void read_learnt(const json& learnt, State& state, const Layout& layout, Instant
     throw InputError("a plan holds 1 to {} epochs and at most {} networks", kMaxEpochs,
                      Clients::kMaxNetworks);
   }
-  state.history.epochs.clear();
-  for (const json& epoch : epochs) {
-    state.history.epochs.push_back(
-        {read_age(epoch.at("age_s"), now), read_levers(epoch.at("levers"), layout)});
-  }
+  state.history.epochs = read_epochs(epochs, layout, now);
+  state.history.sent = read_epochs(learnt.value("sent", epochs), layout, now);
   const json junos_penalties = learnt.value("junos_penalties", json::object());
   for_each_link(learnt.at("penalties"), layout, [&](LinkIndex link, const json& penalty) {
     // Where a state has only Cisco's, all of it may be from withdrawals, for which Junos charges twice.
@@ -108,8 +155,15 @@ void read_learnt(const json& learnt, State& state, const Layout& layout, Instant
   }
   for (Epoch& epoch : state.history.epochs) {
     for (size_t link = 0; link < is_old.size(); ++link) {
-      if (!is_old[link]) epoch.levers[link] = Lever::withdraw;
+      if (!is_old[link]) epoch.actions[link] = ExportAction::withdraw;
     }
+  }
+  for (const json& row : learnt.value("prefixes", json::array())) {
+    const auto link = row.at(2).get<size_t>();
+    if (link >= links.size() || state.upstream.clients.seen.size() >= ClientPrefixes::kMaxPrefixes)
+      throw InputError("a plan has a bad client prefix, or too many");
+    if (links[link])
+      state.upstream.clients.seen[read_prefix(row.at(0))] = {read_number(row.at(1), 1e15), *links[link]};
   }
   for (const json& row : learnt.at("networks")) {
     ClientNetwork& network = state.clients.networks[row.at(0).get<SourceId>()];
@@ -141,11 +195,11 @@ void read_overrides(const json& document, State& state, const Layout& layout) {
   if (document.contains("mode"))
     state.mode = config::parse_steering_mode(document.at("mode").get<std::string>());
   for (const auto& [name, text] : document.value("pins", json::object_t{})) {
-    const Lever lever = parse_lever(text.get<std::string>());
+    const ExportAction action = parse_action(text.get<std::string>());
     if (const auto link = layout.find_link(name)) {
-      state.pins[*link] = lever;
+      state.pins[*link] = action;
     } else {
-      state.other_pins[name] = lever;
+      state.other_pins[name] = action;
     }
   }
   for (const std::string& name : document.value("drained", std::vector<std::string>{})) {
@@ -169,8 +223,16 @@ std::set<std::string> former_names(const json& exported, const Layout& layout) {
 }
 
 void check_keys(const json& exported) {
-  constexpr std::array kKeys = {"format", "plan",   "posture",           "mode", "pins", "drained",
-                                "stamps", "learnt", "shaping_tries_left"};
+  constexpr std::array kKeys = {"format",
+                                "plan",
+                                "posture",
+                                "mode",
+                                "pins",
+                                "drained",
+                                "stamps",
+                                "learnt",
+                                "shaping_tries_left",
+                                kDrainedMachinesKey};
   for (const auto& [key, value] : exported.items()) {
     if (std::ranges::count(kKeys, key) == 0)
       throw InputError("a plan has no key \"{}\"; its keys are {}", key, fmt::join(kKeys, ", "));
@@ -180,7 +242,7 @@ void check_keys(const json& exported) {
 void check_names(const json& exported, const Layout& layout) {
   const std::set<std::string> former = former_names(exported, layout);
   for (const char* part : {"plan", "posture", "pins"}) {
-    for (const auto& [name, lever] : exported.value(part, json::object_t{})) {
+    for (const auto& [name, action] : exported.value(part, json::object_t{})) {
       if (!layout.find_link(name) && !former.contains(name))
         throw InputError("the plan names \"{}\", which is no SITE/NEIGHBOUR of this mesh", name);
     }
@@ -207,8 +269,8 @@ State read_plan(const json& document, const Layout& layout, Instant now) {
     throw InputError("this is not a steering plan of format {}", kFormat);
   }
   State state(layout, now);
-  state.plan = read_levers(document.at("plan"), layout);
-  state.posture = read_levers(document.value("posture", document.at("plan")), layout);
+  state.plan = read_actions(document.at("plan"), layout);
+  state.baseline = read_actions(document.value("posture", document.at("plan")), layout);
   state.shaping_tries_left = std::clamp(document.value("shaping_tries_left", 0), 0, kShapingTries);
   if (document.contains("learnt")) read_learnt(document.at("learnt"), state, layout, now);
   read_overrides(document, state, layout);
@@ -228,10 +290,11 @@ Decision read_decision(const json& written, Instant now) {
 
 State::State(const Layout& layout, Instant now)
     : plan(layout.links.size()),
-      posture(plan),
+      baseline(plan),
       pins(layout.links.size()),
       drained(layout.sites.size()),
-      history(Levers(layout.links.size(), Lever::withdraw), now) {
+      history(ExportActions(layout.links.size(), ExportAction::withdraw), now),
+      upstream(layout.links.size()) {
   for (size_t link = 0; link < layout.links.size(); ++link)
     history.penalties[link] = FlapPenalty(layout.links[link].shuts_down_gracefully);
 }
@@ -251,18 +314,19 @@ void State::stamp_changes(const State& before, const Layout& layout, std::uint64
   }
 }
 
-Levers State::orders(const Layout& layout) const {
-  Levers levers = plan;
-  for (size_t link = 0; link < levers.size(); ++link) {
-    levers[link] = drained[layout.links[link].site] ? Lever::withdraw : pins[link].value_or(plan[link]);
+ExportActions State::orders(const Layout& layout) const {
+  ExportActions actions = plan;
+  for (size_t link = 0; link < actions.size(); ++link) {
+    actions[link] =
+        drained[layout.links[link].site] ? ExportAction::withdraw : pins[link].value_or(plan[link]);
   }
-  return levers;
+  return actions;
 }
 
 json export_plan(const State& state, const Layout& layout, Instant now) {
   json exported{{"format", kFormat},
-                {"plan", write_levers(state.plan, layout)},
-                {"posture", write_levers(state.posture, layout)},
+                {"plan", write_actions(state.plan, layout)},
+                {"posture", write_actions(state.baseline, layout)},
                 {"shaping_tries_left", state.shaping_tries_left},
                 {"learnt", write_learnt(state, layout, now)}};
   write_overrides(exported, state, layout);
@@ -285,15 +349,17 @@ State read_exported_plan(const json& exported, const Layout& layout, Instant now
 
 json save_state(const State& state, const Layout& layout, Instant now) {
   json saved = export_plan(state, layout, now);
-  for (const auto& [name, lever] : state.other_pins) saved["pins"][name] = to_string(lever);
+  for (const auto& [name, action] : state.other_pins) saved["pins"][name] = to_string(action);
   for (const std::string& name : state.other_drains) saved["drained"].push_back(name);
   saved["held_back"] = state.held_back;
   saved["common_gateways"] = state.common_gateways;
-  saved["reluctance"] = state.reluctance;
+  saved["reluctance"] = state.change_penalty;
+  saved[kDrainedMachinesKey] = state.drained_machines;
   if (state.overloaded_at) saved["overload_age_s"] = age_of(*state.overloaded_at, now);
   if (state.flood) saved["flood"] = *state.flood;
   saved["hold_down_s"] = to_seconds(state.hold_down);
   if (state.restored_at) saved["restore_age_s"] = age_of(*state.restored_at, now);
+  saved["filters"] = write_filters(state.upstream, layout);
   saved["decisions"] = json::array();
   for (const Decision& decision : state.decisions) saved["decisions"].push_back(describe(decision, now));
   return saved;
@@ -304,8 +370,8 @@ std::string dump_within(json saved, size_t max_bytes) {
   saved["decisions"] = json::array();
   if (std::string text = saved.dump(); text.size() <= max_bytes) return text;
   json& learnt = saved["learnt"];
-  learnt["networks"] = json::array();
-  learnt["epochs"] = json::array({learnt["epochs"].back()});
+  learnt["networks"] = learnt["prefixes"] = json::array();
+  learnt["epochs"] = learnt["sent"] = json::array({learnt["epochs"].back()});
   return saved.dump();
 }
 
@@ -314,11 +380,13 @@ State load_state(const json& saved, const Layout& layout, Instant now) {
   if (!saved.contains("stamps")) stamp_old_commands(state, layout, kOldStore);
   state.held_back = saved.value("held_back", state.held_back);
   state.common_gateways = saved.value("common_gateways", state.common_gateways);
-  state.reluctance = saved.at("reluctance");
+  state.change_penalty = saved.at("reluctance");
+  state.drained_machines = saved.value(kDrainedMachinesKey, MachineNames());
   if (saved.contains("overload_age_s")) state.overloaded_at = read_age(saved.at("overload_age_s"), now);
   if (saved.contains("flood")) state.flood = saved.at("flood").get<FloodSize>();
   state.hold_down = from_seconds(saved.at("hold_down_s"));
   if (saved.contains("restore_age_s")) state.restored_at = read_age(saved.at("restore_age_s"), now);
+  read_filters(saved.value("filters", json::object()), state.upstream, layout);
   for (const json& decision : saved.at("decisions")) state.decisions.push_back(read_decision(decision, now));
   return state;
 }

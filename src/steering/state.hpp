@@ -10,13 +10,18 @@
 #include "config/steering_settings.hpp"
 #include "steering/planner/situation.hpp"
 #include "steering/stamp.hpp"
+#include "steering/upstream/filter_planner.hpp"
 
 namespace seawall::steering {
 
 using Mode = config::SteeringMode;
+using MachineNames = std::set<std::string>;
+
+/// In the stored state and in exported plans, where the list is optional.
+constexpr const char* kDrainedMachinesKey = "drained_machines";
 
 /// A round that changes something uses two, and one that finds nothing uses one.
-constexpr int kShapingTries = 8;
+constexpr int kShapingTries = 6;
 constexpr Duration kShortestHoldDown = 5min;
 
 /// A Forecast, by site name.
@@ -53,35 +58,37 @@ struct State {
   State(const Layout& layout, Instant now);
 
   /// The plan with pins and drains laid over it: what sites are told.
-  [[nodiscard]] Levers orders(const Layout& layout) const;
+  [[nodiscard]] ExportActions orders(const Layout& layout) const;
   /// Notes a command for the site's drain, or for the pin of that neighbour.
   void stamp(const std::string& site, const std::string& subject, std::uint64_t term);
   /// Stamps each drain and pin that differs from `before`.
   void stamp_changes(const State& before, const Layout& layout, std::uint64_t term);
 
   std::optional<Mode> mode;  ///< If an operator has set one.
-  Levers plan;
-  Levers posture;  ///< The plan for peacetime.
-  std::vector<std::optional<Lever>> pins;
+  ExportActions plan;
+  ExportActions baseline;  ///< The plan for peacetime.
+  std::vector<std::optional<ExportAction>> pins;
   std::vector<bool> drained;  ///< By site.
   /// Of links and sites that the layout lacks. Our config may be the one that is out of date, so they are
   /// kept, and apply once their names are back.
-  std::map<std::string, Lever> other_pins;
+  std::map<std::string, ExportAction> other_pins;
   std::set<std::string> other_drains;
+  MachineNames drained_machines;         ///< Likewise with those that our config lacks.
   std::map<std::string, Stamps> stamps;  ///< By site.
 
   std::map<std::string, std::string> held_back;  ///< By site: the gateway that it must first learn of.
   std::set<std::uint32_t> common_gateways;       ///< The ids of those that every announcing site knows.
 
   int shaping_tries_left = kShapingTries;
-  double reluctance = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.
+  double change_penalty = 1;  ///< Multiplies the price of a change. It grows for as long as one flood lasts.
   std::optional<Instant> overloaded_at;
-  std::optional<FloodSize> flood;          ///< The one for which the plan left the posture.
-  Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the posture is restored.
-  std::optional<Instant> restored_at;      ///< Unless the plan has left the posture since.
+  std::optional<FloodSize> flood;          ///< The one for which the plan left the baseline.
+  Duration hold_down = kShortestHoldDown;  ///< The calm that must pass before the baseline is restored.
+  std::optional<Instant> restored_at;      ///< Unless the plan has left the baseline since.
 
   History history;
   Clients clients;
+  Upstream upstream;
   std::deque<Decision> decisions;  ///< The oldest first.
 };
 

@@ -145,14 +145,14 @@ Crowd::ConnectionPtr Crowd::dial(const Host& host) {
 }
 
 Crowd::ConnectionPtr Crowd::seat(const Host& host, size_t gateway) {
-  origins.gateways[gateway]->supervisor.sockets().open(++last_id_, host.source);
+  origins.gateways[gateway]->supervisor.sockets().open(++last_id_ << 8, address_of(host.source));
   return connections_[last_id_] =
              std::make_shared<Connection>(last_id_, host, gateway, origins.random.below(options_.shards));
 }
 
 void Crowd::close(const ConnectionPtr& connection) {
   connection->open = false;
-  origins.gateways[connection->gateway]->supervisor.sockets().close(connection->id);
+  origins.gateways[connection->gateway]->supervisor.sockets().close(connection->id << 8);
   connections_.erase(connection->id);
 }
 

@@ -120,12 +120,23 @@ TEST(ExcessDemand, ADrainingGatewaysShareIsUsedByItsSibling) {
   }
 }
 
+TEST(ExcessDemand, AnOriginWhoseGatewaysAllDrainGoesOnUsingItsCap) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    Crowd crowd(scenario_of(seed, "clients = { rps = 800000, connections = 900000 }"),
+                {.detours = true, .distances = kDistances});
+    crowd.run_for(10s);
+    for (const size_t gateway : {4, 5}) crowd.drain(gateway);
+    crowd.run_for(20s);
+    EXPECT_GT(crowd.worst_use(), 0.95) << seed;
+    EXPECT_LT(crowd.worst_use(), 1) << seed;
+  }
+}
+
 TEST(ExcessDemand, AStallCostsLittleOfTheCap) {
   Crowd crowd(scenario_of(1, "clients = { rps = 800000, connections = 900000 }"), {.distances = kDistances});
   crowd.run_for(10s);
   for (int stall = 0; stall < 8; ++stall) {
-    for (auto& application : crowd.origins.applications)
-      application.frozen_until = crowd.origins.time.now() + 300ms;
+    for (auto& application : crowd.origins.applications) application.freeze(crowd.origins.time.now() + 300ms);
     crowd.run_for(2500ms);
   }
   EXPECT_GT(crowd.worst_use(), 0.95);

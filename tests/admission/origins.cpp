@@ -4,8 +4,9 @@ namespace seawall::admission {
 
 Origins::Gateway::Gateway(NodeId id, const config::MeshConfig& config, size_t shard_count, Random& random,
                           Instant now)
-    : supervisor(id, config, shard_count, random(), now) {
-  while (shards.size() < shard_count) shards.emplace_back(Shard(supervisor.sources(), random()));
+    : memory(id, config), supervisor(id, config, *memory.counts, memory.sources, random(), now) {
+  while (shards.size() < shard_count)
+    shards.emplace_back(static_cast<ShardIndex>(shards.size()), memory, random());
 }
 
 Origins::Origins(const Layout& layout)
@@ -52,20 +53,29 @@ void Origins::request(size_t gateway, size_t shard, const Request& request,
   });
 }
 
-// A request is known to have been read when its answer begins, or a probe shows it some 10 to 20 ms later.
 void Origins::on_decision(size_t gateway, size_t shard, const Request& request, Decision decision,
                           const std::shared_ptr<Tally>& tally, const OnDecision& on_end, Instant asked) {
   tally->longest_wait = std::max(tally->longest_wait, request.spent + (time.now() - asked));
   if (decision.kind == Decision::Kind::detour) {
     Request guest = request;
     guest.guest = decision.weight;
-    guest.may_detour = !request.guest;
+    guest.may_detour = false;
     guest.spent += time.now() - asked + detour_time;
     const size_t host = decision.gateway.value;
     return time.after(detour_time, [=, this] {
-      this->request(host, random.below(gateways[host]->shards.size()), guest, tally, [=](Decision there) {
-        there.move_client = decision.move_client;
-        if (on_end) on_end(there);
+      const auto there = std::make_shared<Tally>();
+      this->request(host, random.below(gateways[host]->shards.size()), guest, there, [=, this](Decision end) {
+        Request again = request;
+        again.spent += time.now() - asked;
+        again.refused_by = decision.gateway;
+        tally->longest_wait = std::max(tally->longest_wait, there->longest_wait);
+        if (end.is_refusal() && !request.refused_by && again.spent < 800ms)
+          return this->request(gateway, shard, again, tally, on_end);
+        tally->granted += there->granted;
+        tally->refused += there->refused;
+        tally->late += there->late;
+        end.move_client = decision.move_client;
+        if (on_end) on_end(end);
       });
     });
   }
@@ -75,20 +85,33 @@ void Origins::on_decision(size_t gateway, size_t shard, const Request& request, 
   // The shard may be paused between the permit and the write.
   in_shard(gateway, shard, 200us, [=, this](Shard&) {
     Application& application = applications[origin_of(gateway)];
+    auto& resting = gateways[gateway]->shards[shard].resting;
+    if (!resting.empty() && resting.back().second + 1s < time.now()) resting.clear();
+    const bool is_new = resting.empty();
+    const size_t process = is_new ? accept(application) : resting.back().first;
+    if (!is_new) resting.pop_back();
     const Instant read =
-        std::max(time.now(), application.frozen_until) + from_seconds(random.uniform(0, 0.001));
+        std::max(time.now(), application.frozen_until[process]) + from_seconds(random.uniform(0, 0.001));
     application.receipts.push_back(read);
     const Duration service = service_time(request);
-    const Duration proof = from_seconds(random.uniform(0.008, 0.02));
+    const Duration proof = says_continue ? from_seconds(random.uniform(0.008, 0.02)) : service;
     if (proof < service)
       in_shard(gateway, shard, read + proof - time.now(),
-               [=, this](Shard& s) { s.mark_read(request, time.now()); });
-    in_shard(gateway, shard, read + service - time.now() + 1ns, [=, this](Shard& process) {
-      if (proof >= service) process.mark_read(request, time.now());
-      process.finish(request);
+               [=, this](Shard& asker) { asker.mark_read(request, time.now()); });
+    in_shard(gateway, shard, read + service - time.now() + 1ns, [=, this, &resting](Shard& asker) {
+      resting.emplace_back(process, time.now());
+      if (proof >= service) asker.mark_read(request, time.now());
+      asker.finish(request);
       if (on_end) on_end(decision);
     });
   });
+}
+
+size_t Origins::accept(const Application& application) {
+  const std::vector<Instant>& frozen_until = application.frozen_until;
+  const size_t process = random.below(frozen_until.size());
+  if (!application.shares_socket || frozen_until[process] <= time.now()) return process;
+  return std::ranges::min_element(frozen_until) - frozen_until.begin();
 }
 
 std::shared_ptr<Tally> Origins::offer(size_t gateway, double rps, Duration span, Request like) {
@@ -135,26 +158,26 @@ void Origins::schedule(size_t gateway, size_t shard) {
 void Origins::tick(size_t index) {
   Gateway& gateway = *gateways[index];
   if (gateway.dead) return;
-  for (size_t shard = 0; shard < gateway.shards.size(); ++shard) {
-    if (gateway.shards[shard].paused_until > time.now()) continue;
-    time.after(1ms, [=, this, &gateway, summary = gateway.shards[shard].shard.summarize(time.now())] {
-      gateway.supervisor.handle_summary(shard, summary, time.now());
+  const Supervisor::Orders orders = gateway.supervisor.tick(time.now());
+  for (const auto& [to, report] : orders.reports) {
+    time.after(origin_of(to.value) == origin_of(index) ? 1ms : detour_time / 2, [=, this] {
+      gateways[to.value]->supervisor.handle_report({static_cast<std::uint32_t>(index)}, report, time.now());
     });
   }
-  time.after(2ms, [=, this, &gateway] {
-    const Supervisor::Orders orders = gateway.supervisor.tick(time.now());
-    for (const auto& [to, report] : orders.reports) {
-      time.after(origin_of(to.value) == origin_of(index) ? 1ms : detour_time / 2, [=, this] {
-        gateways[to.value]->supervisor.handle_report({static_cast<std::uint32_t>(index)}, report, time.now());
+  const auto allowance = std::make_shared<Bytes>(encode(orders.allowance));
+  for (size_t shard = 0; shard < gateway.shards.size(); ++shard) {
+    in_shard(index, shard, 1ms, [=, this, &gateway](Shard& process) {
+      const auto summary = process.allow(decode_allowance(*allowance).value(), time.now());
+      if (!summary) return;
+      time.after(1ms, [=, this, &gateway, bytes = encode(*summary)] {
+        gateway.supervisor.handle_summary(shard, decode_summary(bytes).value(), time.now());
       });
-    }
-    for (size_t shard = 0; shard < gateway.shards.size(); ++shard) {
-      if (const auto& allowance = orders.allowances[shard])
-        in_shard(index, shard, 1ms, [allowance](Shard& process) { process.allow(*allowance); });
-    }
-    banned.insert(banned.end(), orders.bans.begin(), orders.bans.end());
-    if (on_eviction) std::ranges::for_each(orders.evictions, on_eviction);
-  });
+    });
+  }
+  banned.insert(banned.end(), orders.bans.begin(), orders.bans.end());
+  for (const Supervisor::Eviction& eviction : orders.evictions) {
+    if (on_eviction) on_eviction(eviction.connection);
+  }
   time.after(kTickPeriod, [this, index] { tick(index); });
 }
 

@@ -6,8 +6,7 @@
 
 #include <memory>
 
-#include "admission/shard.hpp"
-#include "admission/supervisor.hpp"
+#include "tests/admission/governor.hpp"
 #include "tests/support/virtual_time.hpp"
 
 namespace seawall::admission {
@@ -33,21 +32,35 @@ struct Layout {
 class Origins {
  public:
   struct ShardProcess {
+    ShardProcess(ShardIndex index, PrivateMemory& memory, std::uint64_t seed)
+        : shard(index, *memory.counts, memory.sources, seed) {}
+
     Shard shard;
     Instant wake = Instant::max();
     Instant paused_until;
+    /// Its idle connections to the application, the newest last: each one's process, and since when.
+    std::vector<std::pair<size_t, Instant>> resting;
   };
 
   struct Gateway {
     Gateway(NodeId id, const config::MeshConfig& config, size_t shard_count, Random& random, Instant now);
 
+    [[nodiscard]] int unread() const { return (*memory.counts)[Counts::kUnread]; }
+
+    PrivateMemory memory;
     Supervisor supervisor;
     std::deque<ShardProcess> shards;
     bool dead = false;
   };
 
   struct Application {
-    Instant frozen_until;  ///< It reads nothing before this.
+    /// They read nothing before then.
+    void freeze(Instant until, size_t count = SIZE_MAX) {
+      std::fill_n(frozen_until.begin(), std::min(count, frozen_until.size()), until);
+    }
+
+    std::vector<Instant> frozen_until{1};  ///< By process.
+    bool shares_socket = false;            ///< So a frozen process gets no new connection while another runs.
     std::vector<Instant> receipts;
   };
 
@@ -71,12 +84,13 @@ class Origins {
   std::function<Duration(const Request&)> service_time = [this](auto) {
     return from_seconds(random.exponential(0.004));
   };
+  bool says_continue = true;  ///< Or only its answer proves that the application has read a request.
   Duration claim_time{};
   Duration detour_time = 120ms;  ///< There and back.
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::vector<Application> applications;  ///< By origin.
   std::vector<SourceId> banned;
-  std::function<void(Sockets::ConnectionId)> on_eviction;
+  std::function<void(std::uint64_t connection)> on_eviction;
 
  private:
   struct Stream {
@@ -91,6 +105,8 @@ class Origins {
   void in_shard(size_t gateway, size_t shard, Duration delay, std::function<void(Shard&)> action);
   void on_decision(size_t gateway, size_t shard, const Request& request, Decision decision,
                    const std::shared_ptr<Tally>& tally, const OnDecision& on_end, Instant asked);
+  /// The process that gets a new connection.
+  size_t accept(const Application& application);
   void arrive(const Stream& stream);
   void schedule(size_t gateway, size_t shard);
   void tick(size_t gateway);

@@ -1,5 +1,6 @@
 // The cap and the limits beside it, against clients that do not react. tests/ledger/simulation checks the cap
 // under random faults.
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "tests/admission/origins.hpp"
@@ -27,8 +28,11 @@ class AtEachSize : public testing::TestWithParam<Size> {
   const Duration span = GetParam().span;
 };
 
-INSTANTIATE_TEST_SUITE_P(Caps, AtEachSize, testing::Values(Size{120, 1, 200s}, Size{6000, 4, 10s}),
-                         [](const auto& size) { return std::to_string(size.param.cap); });
+INSTANTIATE_TEST_SUITE_P(Caps, AtEachSize,
+                         testing::Values(Size{120, 1, 200s}, Size{120, 63, 60s}, Size{6000, 4, 10s}),
+                         [](const auto& size) {
+                           return fmt::format("{}_in_{}", size.param.cap, size.param.shards);
+                         });
 
 TEST_P(AtEachSize, NobodyIsRefusedBelowNinetyPercentHoweverSkewed) {
   test::OpenBug bug("at the small cap, chance takes single seconds over it");
@@ -139,7 +143,7 @@ TEST(Uploads, SlowOnesFromSeveralSourcesLeaveTheCapToOthers) {
   }
   const auto payments = origins.offer(0, 850, 30s);
   origins.time.run_for(32s);
-  EXPECT_LE(origins.peak_receipts(0) + shard.unread(), 1000);
+  EXPECT_LE(origins.peak_receipts(0) + origins.gateways[0]->unread(), 1000);
   test::OpenBug bug("each source's slow uploads may hold a tenth of the permits");
   // They leave 780 permits for 850 a second.
   bug.expect_at_most("refusals", payments->refused, 0, 1.2 * 70 * 30);
@@ -207,7 +211,7 @@ TEST_P(AtEachSize, AFrozenApplicationFindsNoMoreThanTheCapWhenItWakes) {
   origins.offer(1, 0.2 * cap, 20s);
   for (const Duration freeze : {300ms, 1200ms, 4000ms}) {
     origins.time.run_for(5s);
-    origins.applications[0].frozen_until = origins.time.now() + freeze;
+    origins.applications[0].freeze(origins.time.now() + freeze);
   }
   origins.time.run_for(7s);
   EXPECT_LE(origins.peak_receipts(0), cap);
@@ -223,7 +227,7 @@ TEST(Shards, NoPausesOfShardsAndFreezesOfTheApplicationPassTheCap) {
       for (const size_t gateway : {0, 1}) origins.offer(gateway, random.chance(0.4) ? 10 : 600, 2s);
       origins.time.run_for(from_seconds(random.uniform(0, 2)));
       const Instant until = origins.time.now() + from_seconds(random.exponential(1));
-      if (random.chance(0.3)) origins.applications[0].frozen_until = until;
+      if (random.chance(0.3)) origins.applications[0].freeze(until);
       if (random.chance(0.7)) origins.gateways[random.below(2)]->shards[random.below(5)].paused_until = until;
       origins.time.run_for(1s);
     }
@@ -298,7 +302,9 @@ TEST(Services, AFrozenOneLeavesPermitsToTheOthers) {
     const Request request{.source = {source}, .service = 1, .route = source};
     const Decision screened = shard.screen(request, 0s, origins.time.now());
     if (!screened.is_refusal())
-      shard.request(request, screened, [&](Decision) { ++unread; }, origins.time.now());
+      shard.request(
+          request, screened, [&](Decision decision) { unread += decision.is_refusal() ? 0 : 1; },
+          origins.time.now());
   }
   EXPECT_NEAR(unread, 100, 1);
   const auto payments = origins.offer(0, 60, 10s);
@@ -318,7 +324,7 @@ TEST(Services, StuckRequestsDoNotShutTheRestOfTheirService) {
     }
     const auto payments = origins.offer(0, 60, 10s);
     origins.time.run_for(11s);
-    EXPECT_GT(shard.unread(), 75);
+    EXPECT_GT(origins.gateways[0]->unread(), 75);
     EXPECT_EQ(payments->refused, 0);
   }
 }
@@ -329,6 +335,64 @@ TEST(Services, ABurstForOneIsNotTakenForAFrozenApplications) {
   for (std::uint64_t source = 0; source < 170; ++source) origins.request(0, 0, {.source = {source}}, burst);
   origins.time.run_for(2s);
   EXPECT_EQ(burst->granted, 170);
+}
+
+TEST(Services, AnInstantBurstForOneIsNotTakenForAFreeze) {
+  Origins origins({.cap = 200});
+  origins.service_time = [](const Request&) { return 500ms; };
+  const auto burst = std::make_shared<Tally>();
+  for (std::uint64_t source = 0; source < 190; ++source) origins.request(0, 0, {.source = {source}}, burst);
+  origins.time.run_for(1s);
+  EXPECT_EQ(burst->granted, 190);
+}
+
+TEST(Services, AFloodPastTheLimitOfOneLeavesTheDoorOpenToTheOthers) {
+  for (const bool by_rate : {true, false}) {
+    for (const bool first : {true, false}) {
+      Origins origins({.cap = 200, .shards = 3, .configure = [&](config::MeshConfig& config) {
+                         auto& limits = config.gateway.services["other"];
+                         by_rate ? limits.max_rps = 80 : limits.max_in_flight = 8;
+                       }});
+      origins.service_time = [](const Request&) { return 100ms; };
+      origins.claim_time = 30ms;
+      const auto flood = origins.offer(0, 2000, 30s, {.service = 1, .first = first});
+      const auto payments = origins.offer(0, 40, 30s, {.first = true});
+      origins.time.run_for(32s);
+      SCOPED_TRACE(fmt::format("{} {}", by_rate, first));
+      EXPECT_EQ(payments->turned_away + payments->refused + payments->late, 0);
+      EXPECT_GT(flood->granted, 0.7 * 80 * 30);
+      EXPECT_LE(flood->granted, 80 * 31 + 10);
+    }
+  }
+}
+
+TEST(Shards, CountEachRouteAndSourceTogether) {
+  const auto granted_of_200 = [](size_t shards, Request like) {
+    Origins origins(
+        {.cap = 200, .shards = shards, .configure = [](auto& config) { config.services.resize(1); }});
+    origins.applications[0].freeze(origins.time.now() + 1h);
+    const auto tally = std::make_shared<Tally>();
+    for (size_t count = 0; count < 200; ++count) origins.request(0, count % shards, like, tally);
+    origins.time.run_for(2s);
+    EXPECT_EQ(tally->granted + tally->refused, 200);
+    return tally->granted;
+  };
+  for (const size_t shards : {1, 7}) {
+    EXPECT_EQ(granted_of_200(shards, {.source = kHog}), 150);
+    EXPECT_EQ(granted_of_200(shards, {.source = kHog, .kind = Request::Kind::lasting}), 134);
+    EXPECT_EQ(granted_of_200(shards, {.source = kHog, .kind = Request::Kind::upload}), 20);
+  }
+}
+
+TEST(Shards, CountEachSourcesConnectionsTogether) {
+  Origins origins({.shards = 8});
+  auto& shards = origins.gateways[0]->shards;
+  for (std::uint64_t id = 0; id < 97; ++id)
+    shards[id % 8].shard.open(id, address_of(id < 16 ? kHog : SourceId{id}));
+  EXPECT_TRUE(shards[0].shard.must_leave_room(kHog, 100));
+  EXPECT_FALSE(shards[0].shard.must_leave_room({96}, 100));
+  origins.gateways[0]->supervisor.on_shard_exit(1);
+  EXPECT_FALSE(shards[0].shard.must_leave_room(kHog, 100));
 }
 
 TEST(Ledger, OneSourceCannotFillItWithLongAnswers) {
@@ -348,14 +412,14 @@ TEST(FlowEntries, ASourceThatOpensAndClosesConnectionsCannotFillTheTables) {
   Origins origins({.configure = [](config::MeshConfig& config) { config.filter.flows = 1000; }});
   Sockets& sockets = origins.gateways[0]->supervisor.sockets();
   Shard& shard = origins.gateways[0]->shards[0].shard;
-  for (std::uint64_t id = 0; id < 800; ++id) sockets.open(id, {100 + id});
+  for (std::uint64_t id = 0; id < 800; ++id) sockets.open(id, address_of({100 + id}));
   int admitted = 0;
   for (std::uint64_t id = 1000; id < 21'000; ++id) {
     origins.time.run_for(1ms);
     EXPECT_TRUE(shard.admit_connection({id}, false, origins.time.now()));
     if (!shard.admit_connection(kHog, false, origins.time.now())) continue;
     ++admitted;
-    sockets.open(id, kHog);
+    sockets.open(id, address_of(kHog));
     sockets.close(id);
   }
   EXPECT_LT(admitted / 20, 200);  // a second, and each holds an entry for as long
@@ -379,6 +443,24 @@ TEST(Detours, GoOnlyWhereTheServiceIsHealthyAndHasRoomAndCountUnderThatCap) {
   EXPECT_EQ(payments->refused, 0);
   EXPECT_LT(payments->late, 0.02 * payments->granted);
   for (const size_t origin : {0, 1, 2}) EXPECT_LE(origins.peak_receipts(origin), 1200);
+}
+
+TEST(Detours, FillAnOriginThatDrainsWhoeverTheExcessComesFrom) {
+  for (const std::uint64_t sources : {10, 40, 10'000}) {
+    Origins origins({.origins = 3, .gateways = 2, .seed = sources});
+    origins.claim_time = 120ms;
+    for (const size_t gateway : {4, 5})
+      origins.gateways[gateway]->supervisor.set_conditions({.withdrawn = true});
+    for (std::uint64_t source = 1; source <= sources; ++source) {
+      for (size_t gateway = 0; gateway < 4; ++gateway)
+        origins.offer(gateway, 160.0 / sources, 40s, {.source = {source}, .may_detour = true});
+    }
+    const Instant settled = origins.time.now() + 3s;
+    origins.time.run_for(40s);
+    for (const size_t origin : {0, 1, 2})
+      EXPECT_GT(origins.least_rate(origin, settled, origins.time.now()), 0.95 * 120)
+          << sources << " " << origin;
+  }
 }
 
 TEST(Deadline, ASlowClaimGetsNobodyRefusedLateWhileTheMeshHasRoom) {
@@ -429,7 +511,7 @@ TEST(Door, SpreadsConnectionsThatHaveSentNothingYet) {
       chosen = origin;
       break;
     }
-    origins.gateways[chosen]->supervisor.sockets().open(i, {i});
+    origins.gateways[chosen]->supervisor.sockets().open(i, address_of({i}));
     ++connections[chosen];
     origins.time.run_for(1ms);
   }

@@ -38,7 +38,8 @@ class Table : public testing::Test {
   }
 
   Instant now{2h};
-  Sources sources{1024, 1};
+  Bytes memory = Bytes(Sources::bytes_for(1024));
+  Sources sources{memory};
 };
 
 TEST(SourceId, IsAnIpv4AddressOrAnIpv6Network) {
@@ -97,7 +98,7 @@ TEST_F(Table, IdleConnectionsGoFromTheHeaviestSourceAndTheNewestFirst) {
   behave(kNat, requests(1), 1min);
   Sockets sockets(1);
   for (std::uint64_t id = 0; id < 300; ++id)
-    sockets.open(id, id < 10 ? kHoarder : id < 110 ? kNat : SourceId{id});
+    sockets.open(id, address_of(id < 10 ? kHoarder : id < 110 ? kNat : SourceId{id}));
   EXPECT_EQ(sockets.evict(50, false, sources, now), (std::vector<std::uint64_t>{9, 8, 7, 6, 5, 4, 3, 2, 1}));
   EXPECT_EQ(sockets.evict(5, true, sources, now), (std::vector<std::uint64_t>{299, 298, 297, 296, 295}));
   EXPECT_EQ(sockets.count(), 300) << "they count until they have closed";
@@ -105,6 +106,14 @@ TEST_F(Table, IdleConnectionsGoFromTheHeaviestSourceAndTheNewestFirst) {
   for (const std::uint64_t id : {9, 8, 7, 6, 5, 4, 3, 2, 1, 299, 298, 297, 296, 295}) sockets.close(id);
   EXPECT_EQ(sockets.count(), 286);
   EXPECT_EQ(sockets.leaving(), 0);
+}
+
+TEST_F(Table, ConnectionsThatCannotBeEvictedAreNeverListedAsLeaving) {
+  Sockets sockets(1);
+  for (std::uint64_t id = 0; id < 10; ++id) sockets.open(id, address_of(kSource), id < 2);
+  EXPECT_EQ(sockets.evict(5, true, sources, now), (std::vector<std::uint64_t>{1, 0}));
+  sockets.close_if([](auto) { return true; });
+  EXPECT_EQ(sockets.count(), 0) << "a dead shard's leaving connections go too";
 }
 
 }  // namespace

@@ -145,5 +145,43 @@ TEST_F(SlowGateway, RefusesNobodyForAPassingStall) {
   EXPECT_EQ(served, 2500);
 }
 
+/// One tick of 100 light requests. Returns how many of their connections are to be closed.
+int tick_with(Strain& strain, Duration lag) {
+  int closed = 0;
+  for (int i = 0; i < 100; ++i) closed += strain.relieve(lag, 0).close ? 1 : 0;
+  strain.tick(100ms);
+  return closed;
+}
+
+TEST(Backlog, ThatKeepsGrowingShutsTheDoorAndClosesUntilItShrinks) {
+  Strain strain;
+  Duration lag{};
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(tick_with(strain, lag += 100ms), 0);
+  EXPECT_EQ(strain.opening(), 0);
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(tick_with(strain, lag += 100ms), 100);
+  for (int i = 0; i < 4; ++i) tick_with(strain, lag -= 100ms);
+  EXPECT_EQ(tick_with(strain, lag), 0);
+}
+
+TEST(Backlog, OfAPauseClosesNothing) {
+  Strain strain;
+  for (Duration lag = 800ms; lag >= 0ms; lag -= 100ms) EXPECT_EQ(tick_with(strain, lag), 0);
+  EXPECT_EQ(strain.opening(), 1);
+  EXPECT_TRUE(strain.admit_handshake(0, {}));
+}
+
+TEST(Backlog, ThoseWhoComeBackDoNotCrowdOutThoseWhoStayed) {
+  Strain strain;
+  for (int i = 0; i < 12; ++i) tick_with(strain, 300ms);
+  EXPECT_FALSE(strain.admit_handshake(0, {}));
+  for (int i = 0; i < 20; ++i) tick_with(strain, 0ms);
+  EXPECT_TRUE(strain.admit_handshake(0, {}));
+  const double opening = strain.opening();
+  tick_with(strain, 100ms);
+  EXPECT_LT(strain.opening(), opening);
+  for (int i = 0; i < 60; ++i) tick_with(strain, 0ms);
+  EXPECT_EQ(strain.opening(), 1);
+}
+
 }  // namespace
 }  // namespace seawall::admission

@@ -10,7 +10,7 @@
 
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
-#include "tests/announce/neighbour.hpp"
+#include "tests/announce/frr.hpp"
 #include "tests/support/paths.hpp"
 
 namespace seawall::announce {
@@ -26,12 +26,12 @@ class Announcing : public testing::Test {
   Announcing() {
     config.asn = 64512;
     config.prefixes = {*Prefix::parse("203.0.113.0/24")};
-    config.sites = {
+    config.sites.emplace_back().machines = {
         {{.name = "site", .id = config::node_id("site"), .address = *IpAddress::parse("10.0.0.1")}}};
-    config.sites[0].neighbours = {{.name = kOddName,
-                                   .asn = 64600,
-                                   .address = *IpAddress::parse("198.18.0.1"),
-                                   .local_address = *IpAddress::parse("198.18.0.2")}};
+    config.sites[0].machines[0].neighbours = {{.name = kOddName,
+                                               .asn = 64600,
+                                               .address = *IpAddress::parse("198.18.0.1"),
+                                               .local_address = *IpAddress::parse("198.18.0.2")}};
   }
 
   void start(const std::string& neighbour_options = "") {
@@ -41,9 +41,10 @@ class Announcing : public testing::Test {
 
   void start_announcer(Announcer::Legacy legacy) {
     neighbour.site.visit([&] {
-      announcer.emplace(loop, config,
-                        Announcer::Options{config.sites[0].id, folder.path(), test::program_path("seawall")},
-                        std::move(legacy));
+      announcer.emplace(
+          loop, config,
+          Announcer::Options{config.sites[0].machines[0].id, folder.path(), test::program_path("seawall")},
+          std::move(legacy));
     });
   }
 
@@ -62,7 +63,7 @@ class Announcing : public testing::Test {
     return eventually([&] { return !neighbour.has_route(); }, frozen);
   }
   void hold() { announcer->hold_until(Clock::now() + 1h); }
-  config::BgpSettings& settings() { return config.sites[0].neighbours[0].bgp; }
+  config::BgpSettings& settings() { return config.sites[0].machines[0].neighbours[0].bgp; }
 
   config::MeshConfig config;
   TempDirectory folder;
@@ -85,6 +86,89 @@ TEST_F(Announcing, FollowsThePlanWhileTheHoldLasts) {
   EXPECT_TRUE(sees_no_route());
   announcer->set({});
   EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].exporting; }));
+}
+
+class AskingForFilters : public Announcing {
+ protected:
+  AskingForFilters() {
+    config.services = {{.endpoint = *Endpoint::parse("203.0.113.1:443")}};
+    config.sites[0].capacity_gbps = 1;
+    settings().flowspec_rules = 8;
+  }
+
+  /// That many known clients, from 240.FIRST.0.0/16 on.
+  void ask(std::uint32_t first, std::uint32_t count) {
+    UpstreamFilter filter{.drop_junk = true, .rest_bps = 8e8};
+    for (std::uint32_t i = first; i < first + count; ++i)
+      filter.known_clients.emplace_back(IpAddress::from_v4(0xf000'0000 + (i << 16)), 16);
+    announcer->set_filters({{kOddName, filter}});
+  }
+};
+
+TEST_F(AskingForFilters, FrrReadsBackTheRulesAndTheyLapseWithTheHold) {
+  const test::Frr frr(neighbour.outside);
+  const auto has_rules = [&](size_t count, bool frozen = false) {
+    return eventually([&] { return frr.rules().size() == count; }, frozen);
+  };
+  start_announcer({});
+  hold();
+  ask(1, 3);
+  ASSERT_TRUE(has_rules(8));
+  const auto rule = [](const std::string& text) {
+    return "Destination Address 203.0.113.0/24 " + text + " ";
+  };
+  EXPECT_THAT(frr.rules(),
+              testing::UnorderedElementsAre(
+                  rule("IP Protocol = 0 , >= 2 , <= 5 , >= 7 , <= 255 FS:rate 0.000000"),
+                  rule("IP Protocol = 1 , = 6 Packet Fragment = 2,|= 4 FS:rate 0.000000"),
+                  rule("IP Protocol = 1 ICMP Type >= 0 , <= 2 , >= 4 , <= 255 FS:rate 0.000000"),
+                  rule("IP Protocol = 1 ICMP Code >= 0 , <= 3 , >= 5 , <= 255 FS:rate 0.000000"),
+                  rule("IP Protocol = 6 Destination Port >= 0 , <= 442 , >= 444 , <= 65535 FS:rate 0.000000"),
+                  rule("Source Address 240.1.0.0/16 IP Protocol = 6"),
+                  rule("Source Address 240.2.0.0/16 IP Protocol = 6"),
+                  rule("IP Protocol = 6 FS:rate 100000000.000000")));
+  EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].flow_rules == 8; }));
+
+  announcer->set({{kOddName, {.announced = false}}});
+  EXPECT_TRUE(has_rules(5)) << "no policer without a route";
+  EXPECT_TRUE(eventually([&] { return !announcer->sessions()[0].exporting; }));
+  announcer->hold_until(Clock::now() + 100ms);
+  EXPECT_TRUE(has_rules(0, true));
+}
+
+TEST_F(AskingForFilters, FrrTakesTheRulesForManyPorts) {
+  const test::Frr frr(neighbour.outside);
+  settings().flowspec_rules = 20;
+  for (std::uint16_t port = 1000; port < 1630; port += 10)
+    config.services.push_back({.endpoint = {config.services[0].endpoint.address, port}});
+  start_announcer({});
+  hold();
+  ask(1, 2);
+  EXPECT_TRUE(eventually([&] { return frr.rules().size() == 11; }));
+  EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].flow_rules == 11; }));
+}
+
+TEST_F(AskingForFilters, NeverPassesTheBudgetEvenWhileAFullListIsReplaced) {
+  settings().flowspec_rules = 1000;
+  start("flow4 { table flows; import all; export none; receive limit 1000 action disable; };");
+  hold();
+  for (const std::uint32_t first : {2000, 0, 500, 1600}) {
+    ask(first, 1100);
+    const std::string newest = IpAddress::from_v4(0xf000'0000 + ((first + 993) << 16)).to_string();
+    ASSERT_TRUE(eventually(
+        [&] { return neighbour.ask("show route table flows all").find(newest) != std::string::npos; }));
+  }
+  EXPECT_THAT(neighbour.ask("show route table flows all"), HasSubstr("(65535,65282)"));
+  EXPECT_THAT(neighbour.ask("show protocols site"), HasSubstr("Established"));
+}
+
+TEST_F(AskingForFilters, StillAnnouncesToANeighbourThatTakesNone) {
+  start();
+  hold();
+  ask(1, 2);
+  EXPECT_TRUE(sees("203.0.113.0/24"));
+  EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].exporting; }));
+  EXPECT_EQ(announcer->sessions()[0].flow_rules, 0);
 }
 
 TEST_F(Announcing, LapsesWithoutAnyHelpFromTheDaemon) {
@@ -183,7 +267,7 @@ TEST_F(Announcing, TriesAgainIfItsPortWasTaken) {
 TEST_F(Announcing, RefusesAPasswordThatWouldBeReadAsSyntax) {
   write_file(folder.path() / "password", R"(x"; export all; #)");
   settings().password_file = folder.path() / "password";
-  EXPECT_THROW(check_passwords(config.sites[0]), InputError);
+  EXPECT_THROW(check_passwords(config.sites[0].machines[0]), InputError);
 }
 
 }  // namespace

@@ -28,6 +28,7 @@ class Neighbour {
 
   void start_in(const NetworkNamespace& host, const std::string& session) {
     write_file(folder_.path() / "conf", fmt::format(R"(router id 198.18.0.1;
+flow4 table flows;
 protocol device {{}}
 protocol bfd {{}}
 protocol kernel {{ ipv4 {{ export filter {{ krt_prefsrc = 198.51.100.7; accept; }}; }}; }}

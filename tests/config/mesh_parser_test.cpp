@@ -33,6 +33,8 @@ TEST(MeshParser, NamesTheLineAndTheCause) {
   };
   for (const auto& [from, to, message] : std::initializer_list<Case>{
            {"port =", "prot =", "mesh.toml:9: service.prot is not a known key; did you mean port?"},
+           {"asn = 64512", "asn = 64512\nattacks.webhook = 'file:///a'", "attacks.webhook must be an http"},
+           {"asn = 64512", "asn = 64512\nattacks.webhook = 'https://a b'", "attacks.webhook must be an http"},
            {"asn = 64512", "ASN = 64512", "mesh.toml:3: ASN is not a known key; did you mean asn?"},
            {"203.0.113.1\"", "192.0.2.1\"",
             "mesh.toml:8: service.address must lie within one of the prefixes"},
@@ -53,6 +55,75 @@ TEST(MeshParser, NamesTheLineAndTheCause) {
     const std::string text = example(from, to);
     EXPECT_THAT([&] { parse_mesh_config(text, "mesh.toml"); },
                 testing::ThrowsMessage<InputError>(testing::HasSubstr(message)));
+  }
+}
+
+/// Adds a site whose two machines share a LAN with their router.
+MeshConfig with_two_machines(const std::string& from = "", const std::string& to = "") {
+  const std::string site = R"(
+[[site]]
+name = "mad"
+capacity_gbps = 30
+neighbour = [{ name = "edge", asn = 64601, address = "198.18.9.1", interface = "eth1" }]
+[[site.machine]]
+name = "mad-1"
+address = "10.0.0.51"
+sessions.edge.local_address = "198.18.9.11"
+[[site.machine]]
+name = "mad-2"
+address = "10.0.0.52"
+sessions.edge = { local_address = "198.18.9.12", interface = "eth2" }
+)";
+  return parse_mesh_config(example() + absl::StrReplaceAll(site, {{from, to}}), "mesh.toml");
+}
+
+TEST(MeshParser, MachinesTakeFromTheirSiteWhatTheyDoNotSay) {
+  const MeshConfig mesh = with_two_machines();
+  EXPECT_EQ(mesh.find_member(node_id("mad")), nullptr);
+  const Neighbour& first = mesh.find_machine(node_id("mad-1"))->neighbours.at(0);
+  const Neighbour& second = mesh.find_machine(node_id("mad-2"))->neighbours.at(0);
+  EXPECT_EQ(first.interface, "eth1");
+  EXPECT_EQ(second.interface, "eth2");
+  EXPECT_EQ(second.address.to_string(), "198.18.9.1");
+  EXPECT_EQ(second.local_address.to_string(), "198.18.9.12");
+}
+
+TEST(MeshParser, ASiteHasTheLesserOfItsLinksAndItsMachinesCapacity) {
+  const auto site_with = [](const std::string& keys) {
+    return with_two_machines("= 30", "= 30\n" + keys).sites.back();
+  };
+  EXPECT_EQ(site_with("").gbps_with(1), 15);
+  EXPECT_EQ(site_with("capacity_mpps = 8").mpps_with(1), 4);
+  EXPECT_EQ(site_with("machine_gbps = 25").gbps_with(1), 25);
+  EXPECT_EQ(site_with("machine_gbps = 25").capacity_gbps, 30);
+  EXPECT_EQ(site_with("machine_gbps = 10").capacity_gbps, 20);
+  EXPECT_EQ(site_with("machine_mpps = 3").capacity_mpps, 6);
+}
+
+TEST(MeshParser, ASiteOfOneMachineKeepsItWhenAnotherIsAdded) {
+  const MeshConfig mesh = parse_mesh_config(example("[[origin]]", R"([[site.machine]]
+name = "fra-2"
+address = "10.0.0.13"
+sessions.transit.local_address = "198.18.2.3"
+[[origin]])"),
+                                            "mesh.toml");
+  EXPECT_EQ(mesh.find_machine(node_id("fra"))->neighbours.at(0).local_address.to_string(), "198.18.2.2");
+  EXPECT_EQ(mesh.find_machine(node_id("fra-2"))->site, "fra");
+  EXPECT_EQ(mesh.find_machine(node_id("fra-2"))->location, mesh.sites[1].location);
+}
+
+TEST(MeshParser, RefusesMachinesThatCouldNotWorkTogether) {
+  for (const auto& wrong : std::initializer_list<std::array<const char*, 3>>{
+           {"9.12", "9.11", "local_address belongs to mad-1 already"},
+           {"0.52", "0.51", "site.machine.address belongs to mad-1 already"},
+           {"mad-2", "ams", "clashes"},
+           {"mad-2", "mad", "clashes"},
+           {"sessions.edge.local", "sessions.core.local", "needs the key edge"},
+           {"interface = \"eth2\"", "bfd = true", "bfd is not a known key"},
+           {"address = \"198.18.9.1\", ", "", "needs the key address"},
+           {"asn = 64601", "asn = 64601, local_address = '198.18.9.2'", "differs for each machine"}}) {
+    EXPECT_THAT([&] { with_two_machines(wrong[0], wrong[1]); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr(wrong[2])));
   }
 }
 

@@ -1,5 +1,5 @@
-// The real pipes and routers of three gateways on virtual time, while workers and gateways die, sessions end
-// and paths fall silent. Homes and hosts do with a pipe what src/proxy/worker does.
+// The real pipes and routers of three gateways on virtual time, while shards and gateways die, sessions end
+// and paths fall silent. Homes and hosts do with a pipe what src/proxy does.
 #include <gtest/gtest.h>
 
 #include <list>
@@ -13,6 +13,7 @@ namespace seawall::detour {
 namespace {
 
 constexpr std::uint32_t kGateways = 3;
+constexpr size_t kShards = 2;
 constexpr Duration kOneWay = 40ms;
 
 struct Request {
@@ -35,45 +36,44 @@ struct End {
   bool is_answering = false;
 };
 
-struct Worker {
-  explicit Worker(std::uint64_t first_id) : pipes(first_id) {}
+using mesh::Address;
 
-  Pipes pipes;
-  std::list<End> ends;
-  std::vector<wire::Parcel> inbox;
-  std::vector<wire::Parcel> outbox;  // on its way to the main process
-};
-
+/// One shard's lane, with every lane of the other gateways as a peer.
 class Mesh : public flows::PaperMesh {
  public:
   using PaperMesh::PaperMesh;
 
-  void send_message(mesh::NodeId to, mesh::Topic, ByteView payload) override {
-    if (sessions.contains(to))
+  void send_message(Address to, mesh::Topic, ByteView payload) override {
+    if (lanes.contains(to))
       in_flight[to].emplace_back(now() + kOneWay, Bytes(payload.begin(), payload.end()));
   }
+  [[nodiscard]] const mesh::Peer* find_lane(Address lane) const override {
+    return lanes.contains(lane) ? &lanes.at(lane) : nullptr;
+  }
+  [[nodiscard]] const mesh::Peer* find_peer(mesh::NodeId id) const override {
+    return find_lane({id, mesh::packet_lane(0)});
+  }
   void on_receive(mesh::Topic, Handler handler) override { receive = std::move(handler); }
-  void on_session(SessionHandler handler) override { begin_session = std::move(handler); }
+  void on_lane(SessionHandler handler) override { begin_lane = std::move(handler); }
 
   std::function<Instant()> now;
   Handler receive;
-  SessionHandler begin_session;
-  std::map<mesh::NodeId, std::deque<std::pair<Instant, Bytes>>> in_flight;
+  SessionHandler begin_lane;
+  std::map<Address, mesh::Peer> lanes;
+  std::map<Address, std::deque<std::pair<Instant, Bytes>>> in_flight;
 };
 
-struct Gateway {
-  Gateway(flows::PaperMesh::Post& post, std::uint32_t id)
-      : mesh(post, {.id = {id}, .role = config::Role::gateway}, {}) {}
+struct Shard {
+  Shard(flows::PaperMesh::Post& post, mesh::NodeId gateway, size_t index, std::uint64_t first_id)
+      : mesh(post, {.id = gateway, .role = config::Role::gateway}, {}),
+        pipes(first_id),
+        router(mesh, index, [this](const wire::Parcel& parcel) { inbox.push_back(parcel); }) {}
 
   Mesh mesh;
-  std::map<Router::WorkerId, Worker> workers;
-  Router::WorkerId last_hired = 0;
-  Router router{mesh,
-                {.deliver =
-                     [this](Router::WorkerId id, wire::Parcel parcel) {
-                       if (workers.contains(id)) workers.at(id).inbox.push_back(std::move(parcel));
-                     },
-                 .choose_host = [this] { return std::optional(workers.rbegin()->first); }}};
+  Pipes pipes;
+  std::list<End> ends;
+  std::vector<wire::Parcel> inbox;
+  Router router;
 };
 
 class World {
@@ -88,7 +88,7 @@ class World {
       time_.run_for(kStep);
       if (sends) begin_request();
       if (random_.chance(faults_per_s * to_seconds(kStep))) inject_fault();
-      for (auto& gateway : gateways_) turn(*gateway);
+      for (auto& [address, shard] : shards_) turn(address, *shard);
     }
   }
 
@@ -100,9 +100,7 @@ class World {
 
   [[nodiscard]] size_t open_ends() const {
     size_t count = 0;
-    for (const auto& gateway : gateways_) {
-      for (const auto& [id, worker] : gateway->workers) count += worker.ends.size();
-    }
+    for (const auto& [address, shard] : shards_) count += shard->ends.size();
     return count;
   }
 
@@ -121,13 +119,13 @@ class World {
   void begin_request() {
     const auto home = static_cast<std::uint32_t>(random_.below(kGateways));
     const auto host = static_cast<std::uint32_t>((home + 1 + random_.below(kGateways - 1)) % kGateways);
-    Gateway& gateway = *gateways_[home];
-    if (!gateway.router.reach({host})) return;
-    Worker& worker = std::next(gateway.workers.begin(), random_.chance(0.5) ? 1 : 0)->second;
+    Shard& shard = *shards_.at({{home}, mesh::packet_lane(random_.below(kShards))});
+    const auto reached = shard.router.reach({host});
+    if (!reached) return;
     wire::Opening opening;
     opening.set_service(std::to_string(requests.size()));
     Request& request = requests.emplace_back(Request{random_text(), random_text(), time_.now()});
-    worker.ends.push_back({worker.pipes.open(host, opening), request, false, request.body});
+    shard.ends.push_back({shard.pipes.open(reached->address, opening), request, false, request.body});
   }
 
   /// Returns whether it is over.
@@ -164,67 +162,67 @@ class World {
     return false;
   }
 
-  void turn(Gateway& gateway) {
-    const mesh::NodeId self = gateway.mesh.self();
-    for (auto& [id, peer] : gateway.mesh.sessions) {
-      const bool is_silent = time_.now() < silent_until_[std::minmax(self.value, id.value)];
+  void turn(Address self, Shard& shard) {
+    for (auto& [address, peer] : shard.mesh.lanes) {
+      const bool is_silent = time_.now() < silent_until_[std::minmax(self.node.value, address.node.value)];
       if (!is_silent) peer.last_heard = time_.now();
       peer.reachable = time_.now() - peer.last_heard < 1s;
-      auto& messages = gateways_[id.value]->mesh.in_flight[self];
+      auto& messages = shards_.at(address)->mesh.in_flight[self];
       for (; !is_silent && !messages.empty() && messages.front().first <= time_.now(); messages.pop_front())
-        gateway.mesh.receive(peer, messages.front().second);
+        shard.mesh.receive(peer, messages.front().second);
     }
-    gateway.router.tick(time_.now());
-    for (auto& [id, worker] : gateway.workers) {
-      if (random_.chance(0.7)) {
-        for (wire::Parcel& parcel : std::exchange(worker.outbox, {}))
-          gateway.router.send(id, std::move(parcel));
-      }
-      if (random_.chance(0.3)) continue;
-      for (const wire::Parcel& parcel : std::exchange(worker.inbox, {})) {
-        worker.pipes.receive(parcel, [&](std::unique_ptr<Pipe> pipe, const wire::Opening& opening) {
-          worker.ends.push_back({std::move(pipe), requests.at(std::stoul(opening.service())), true});
-        });
-      }
-      worker.ends.remove_if([this](End& end) { return step(end); });
-      std::ranges::move(worker.pipes.take_parcels(), std::back_inserter(worker.outbox));
+    shard.router.tick(time_.now());
+    if (random_.chance(0.3)) return;
+    for (const wire::Parcel& parcel : std::exchange(shard.inbox, {})) {
+      shard.pipes.receive(parcel, [&](std::unique_ptr<Pipe> pipe, const wire::Opening& opening) {
+        shard.ends.push_back({std::move(pipe), requests.at(std::stoul(opening.service())), true});
+      });
     }
+    shard.ends.remove_if([this](End& end) { return step(end); });
+    if (random_.chance(0.3)) return;
+    for (wire::Parcel& parcel : shard.pipes.take_parcels()) shard.router.send(std::move(parcel));
   }
-
-  static void abandon(const Worker& worker) {
-    for (const End& end : worker.ends) {
-      if (!end.is_host) end.request.told = Request::Told::home_died;
-    }
-  }
-
-  void hire(Gateway& gateway) { gateway.workers.try_emplace(++gateway.last_hired, random_()); }
 
   void restart(std::uint32_t id) {
-    if (gateways_[id]) {
-      for (const auto& [number, worker] : gateways_[id]->workers) abandon(worker);
+    for (size_t index = 0; index < kShards; ++index) restart(id, index);
+  }
+
+  void restart(std::uint32_t id, size_t index) {
+    const Address address{{id}, mesh::packet_lane(index)};
+    std::unique_ptr<Shard>& shard = shards_[address];
+    if (shard) {
+      for (const End& end : shard->ends) {
+        if (!end.is_host) end.request.told = Request::Told::home_died;
+      }
     }
-    gateways_[id].reset();
-    gateways_[id] = std::make_unique<Gateway>(post_, id);
-    gateways_[id]->mesh.now = [this] { return time_.now(); };
-    for (int i = 0; i < 2; ++i) hire(*gateways_[id]);
-    for (std::uint32_t other = 0; other < kGateways; ++other) {
-      if (other != id && gateways_[other]) renew_session(id, other);
+    shard.reset();
+    shard = std::make_unique<Shard>(post_, address.node, index, random_());
+    shard->mesh.now = [this] { return time_.now(); };
+    for (const auto& [other, unused] : shards_) {
+      if (other.node != address.node) renew(address, other);
+    }
+  }
+
+  void renew(Address one, Address other) {
+    for (const auto& [self, peer] : {std::pair(one, other), std::pair(other, one)}) {
+      Mesh& mesh = shards_.at(self)->mesh;
+      mesh.in_flight.erase(peer);
+      mesh::Peer& lane = mesh.lanes[peer] = shards_.at(peer)->mesh.as_peer();
+      lane.lane = peer.lane;
+      lane.packet_lanes = kShards;
+      lane.last_heard = time_.now();
+      mesh.begin_lane(lane);
     }
   }
 
   void renew_session(std::uint32_t one, std::uint32_t other) {
-    for (const auto& [self, peer] : {Pair(one, other), Pair(other, one)}) {
-      Mesh& mesh = gateways_[self]->mesh;
-      mesh.in_flight.erase({peer});
-      mesh.begin_session(mesh.sessions[{peer}] = gateways_[peer]->mesh.as_peer());
-      mesh.sessions[{peer}].last_heard = time_.now();
-    }
+    for (size_t pair = 0; pair < kShards * kShards; ++pair)
+      renew({{one}, mesh::packet_lane(pair / kShards)}, {{other}, mesh::packet_lane(pair % kShards)});
   }
 
   void inject_fault() {
     const auto id = static_cast<std::uint32_t>(random_.below(kGateways));
     const std::uint32_t other = (id + 1) % kGateways;
-    Gateway& gateway = *gateways_[id];
     switch (random_.below(4)) {
       case 0:
         return restart(id);
@@ -234,18 +232,14 @@ class World {
         silent_until_[std::minmax(id, other)] = time_.now() + from_seconds(random_.uniform(0, 3));
         return;
       default:
-        const auto dead =
-            gateway.workers.extract(std::next(gateway.workers.begin(), random_.chance(0.5) ? 1 : 0));
-        abandon(dead.mapped());
-        gateway.router.on_death(dead.key());
-        hire(gateway);
+        return restart(id, random_.below(kShards));
     }
   }
 
   Random random_;
   test::VirtualTime time_;
   flows::PaperMesh::Post post_;
-  std::array<std::unique_ptr<Gateway>, kGateways> gateways_;
+  std::map<Address, std::unique_ptr<Shard>> shards_;
   std::map<Pair, Instant> silent_until_;
 };
 

@@ -5,8 +5,26 @@ import sys
 
 import pytest
 
+from rig.mesh import Mesh
 from rig.open_bug import Record
 from rig.shell import SetUpFailed, run, sh
+
+
+def pytest_generate_tests(metafunc):
+    if metafunc.definition.get_closest_marker("several_shards"):
+        metafunc.parametrize("shard_count", [0, 4], ids=["few_shards", "four_shards"], indirect=True)
+    if metafunc.definition.get_closest_marker("both_tcps"):
+        metafunc.parametrize("tcp_kind", ["fast", "kernel"], indirect=True)
+
+
+@pytest.fixture(autouse=True)
+def shard_count(request):
+    Mesh.shards = getattr(request, "param", Mesh.shards)
+
+
+@pytest.fixture(autouse=True)
+def tcp_kind(request):
+    Mesh.tcp = getattr(request, "param", Mesh.tcp)
 
 
 def pytest_runtest_setup(item):

@@ -6,9 +6,10 @@ from contextlib import suppress
 
 import pytest
 
+from rig.client import tally
 from rig.mesh import Mesh
 from rig.packaged import PackagedMesh
-from rig.shell import inside, sh, until
+from rig.shell import inside, require, sh, together, until
 
 
 def watch_transit():
@@ -45,6 +46,21 @@ def test_a_site_without_its_backhaul_route_sends_no_gateways_address_to_the_tran
     end(mesh, "s1")
     time.sleep(4)
     send("a1", mesh.address["s1"])
+    assert leaked() == 0
+
+
+def test_no_thread_of_a_site_sends_its_clients_packets_to_the_transit():
+    mesh = Mesh(extra="[site]\nthreads = 2\n").up()
+    watch_transit()
+    clients = [mesh.client() for _ in range(30)]
+    require(tally(client.ask() for client in clients) == {"200": 30}, "the clients are not served")
+
+    def forwarded():
+        return mesh.metrics("s1")['site_client_packets_total{outcome="forwarded"}']
+    sh("ip route del 10.0.0.0/24", "s1")
+    before = forwarded()
+    together(lambda client: client.ask(timeout=3), clients)
+    require(forwarded() >= before + 30, "the site did not forward the requests")
     assert leaked() == 0
 
 

@@ -17,20 +17,35 @@ from rig.shell import background, inside, require, sh, together, until
 
 IP_RECVERR = 11
 LONG_SEGMENTS = "tcp dport 80 ip length 1001-1500"
+on_either_tcp = pytest.mark.parametrize("tcp", ["fast_path", "kernel"])
+
+
+def path_for(tcp):
+    """A long answer hands a connection to the kernel, which keeps it until it has rested for 2 s."""
+    return f"/pay?size={50000 if tcp == 'kernel' else 500}"
+
+
+def served_client(mesh, tcp, source=None):
+    client = mesh.client(source)
+    require(client.ask(path_for(tcp)).status == 200, "the client is not served")
+    require(until(lambda: mesh.metrics("a1")["gateway_kernel_sockets"] == (tcp == "kernel"), 1.5), "the other TCP has it")
+    return client
 
 
 @pytest.mark.parametrize("mtu", [1300, 576])
-def test_a_small_path_mtu_works_without_icmp(mtu):
+@on_either_tcp
+def test_a_small_path_mtu_works_without_icmp(mtu, tcp):
     mesh = Mesh().up()
+    client = served_client(mesh, tcp, "100.64.1.1") if tcp == "kernel" else mesh.client("100.64.1.1")
     drop("router", "icmp type destination-unreachable", "output")
     sh(f"ip route add 100.64.1.0/24 via 198.51.100.7 mtu lock {mtu}", "router")
-    assert mesh.client("100.64.1.1").ask("/pay?size=5000", "pay", timeout=20).label == "200"
+    assert client.ask("/pay?size=5000", "pay", timeout=20).label == "200"
 
 
-def test_an_upload_outlives_a_pause_of_the_clients_own_network():
+@on_either_tcp
+def test_an_upload_outlives_a_pause_of_the_clients_own_network(tcp):
     mesh = Mesh().up()
-    client = mesh.client()
-    require(client.ask().status == 200, "the client is not served")
+    client = served_client(mesh, tcp)
     # The pause begins in mid-request: its short last segment gets through, and then nothing for 6 s.
     drop("router", LONG_SEGMENTS, "forward")
 
@@ -58,6 +73,18 @@ def test_a_stalled_client_is_reset_within_five_seconds():
 
 def test_a_client_with_ip_recverr_outlives_two_seconds_of_loss():
     assert_outlives_loss_with_ip_recverr(2)
+
+
+@on_either_tcp
+def test_an_idle_client_with_ip_recverr_outlives_anothers_outage(tcp):
+    mesh = Mesh().up()
+    idle, other = served_client(mesh, "fast_path"), mesh.client()
+    idle.sock.setsockopt(socket.IPPROTO_IP, IP_RECVERR, 1)
+    other.connect().sendall(request_bytes(f"{path_for(tcp)}&delay=1", "pay"))
+    require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
+    drop("router", f"ip daddr {other.source}", "forward")
+    time.sleep(6)
+    assert idle.ask().label == "200"
 
 
 @pytest.mark.open_bug("a nudge is an ICMP error, which such a socket reports, and the next test needs it")
@@ -140,7 +167,8 @@ def test_connections_outlive_a_move_in_mid_upload_away_from_a_site_with_a_full_q
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_waiting_clients_outlive_their_sites_uplink_though_the_nearest_site_has_none(is_killed):
+@on_either_tcp
+def test_waiting_clients_outlive_their_sites_uplink_though_the_nearest_site_has_none(is_killed, tcp):
     mesh = Mesh(sites={"s1": [link(1, prefer=300)], "s2": [link(2, prefer=200)], "s3": [link(3)]}).up()
     require(until(lambda: len(mesh.router.routes()) == 3, 30), "a route is missing")
     sh("ip link set r2 down", "router")
@@ -154,7 +182,7 @@ def test_waiting_clients_outlive_their_sites_uplink_though_the_nearest_site_has_
         if is_killed:
             mesh.kill("s1")
     background(lose_the_uplink)
-    assert tally(together(lambda n: clients[n].ask("/pay?delay=3", f"k{n}", timeout=25), range(10))) == {"200": 10}
+    assert tally(together(lambda n: clients[n].ask(f"{path_for(tcp)}&delay=3", f"k{n}", timeout=25), range(10))) == {"200": 10}
 
 
 def test_a_waiting_client_outlives_the_restart_of_a_drained_site_whose_session_is_over_ipv6():
@@ -231,10 +259,10 @@ def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():
     assert len(received) == 200000
 
 
-def test_a_client_is_reset_after_a_power_cut_that_lost_the_log_of_flows():
+@on_either_tcp
+def test_a_client_is_reset_after_a_power_cut_that_lost_the_log_of_flows(tcp):
     mesh = Mesh().up()
-    client = mesh.client()
-    require(client.ask().status == 200, "the client is not served")
+    client = served_client(mesh, tcp)
     mesh.kill("s1", "a1")
     os.remove("state-a1/flows.log")
     mesh.start("s1", "a1")
@@ -257,6 +285,23 @@ def test_a_client_that_only_waits_is_reset_after_a_power_cut_that_lost_the_log_o
     with excused_if(not was_reset and client.ask(timeout=5).label == "reset"):  # once it speaks
         assert was_reset
     assert (mesh.ask("/pay?delay=60", "pay").status, mesh.runs("pay")) == (409, 1)
+
+
+@on_either_tcp
+def test_an_answer_that_was_lost_with_its_site_arrives_by_another(tcp):
+    mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
+    mesh.router.force_route(1)
+    client = served_client(mesh, tcp)
+    drop("router", f"iifname r1 ip daddr {client.source}", "forward")
+
+    def move():
+        until(lambda: mesh.runs("pay"), 10)
+        mesh.kill("s1")
+        time.sleep(7)  # the routes settle
+        mesh.router.force_route(2)
+    background(move)
+    assert (client.ask(path_for(tcp), "pay", timeout=30).label, mesh.runs("pay")) == ("200", 1)
+    assert client.ask(timeout=30).label == "200"
 
 
 def test_a_client_is_reset_if_its_gateway_died_and_only_later_segments_arrive():

@@ -13,6 +13,7 @@
 #include "base/error.hpp"
 #include "base/network_namespace.hpp"
 #include "filter/kernel/interface.hpp"
+#include "packet/flow_hash.hpp"
 #include "tests/filter/rig.hpp"
 
 namespace seawall::filter {
@@ -20,6 +21,8 @@ namespace {
 
 using namespace example;
 using namespace packet;
+
+constexpr uint64_t kSeed = 7;
 
 class OnInterfaces : public testing::Test {
  protected:
@@ -31,11 +34,23 @@ class OnInterfaces : public testing::Test {
   }
   ~OnInterfaces() override { ::setns(outside_.fd(), CLONE_NEWNET); }
 
-  std::unique_ptr<Dataplane> start() {
-    auto dataplane = std::make_unique<Dataplane>(loop, config, config.sites[0], kMaxPacketBytes);
+  struct Running : Dataplane {
+    using Dataplane::Dataplane;
+    std::vector<std::unique_ptr<ReadWatch>> watches;
+  };
+
+  std::unique_ptr<Running> start() {
+    auto dataplane =
+        std::make_unique<Running>(loop, config, config.sites[0].machines[0], kMaxPacketBytes, kSeed);
     open(*dataplane);
     dataplane->add_flow(kFlow);
-    dataplane->on_packet([this](const CleanPacket& clean) { links_of_clean.push_back(clean.link); });
+    for (size_t queue = 0; queue < dataplane->queue_count(); ++queue) {
+      dataplane->watches.push_back(
+          dataplane->on_packet(queue, loop, [this, queue](const CleanPacket& clean, Instant) {
+            links_of_clean.push_back(clean.link);
+            queues_of_clean.emplace(clean.flow.client_port, queue);
+          }));
+    }
     dataplane->attach();
     return dataplane;
   }
@@ -74,6 +89,7 @@ class OnInterfaces : public testing::Test {
   config::MeshConfig config = mesh();
   Loop loop;
   std::vector<LinkIndex> links_of_clean;
+  std::multimap<uint16_t, size_t> queues_of_clean;  ///< By the client's port.
 
  private:
   NetworkNamespace outside_ = NetworkNamespace::current();
@@ -153,13 +169,13 @@ TEST_F(OnInterfaces, ClearsALeftoverFilterFromAnotherLinkAndSparesALivingOne) {
 TEST_F(OnInterfaces, TellsLinksApartByInterfaceAndByMac) {
   const UniqueFd second = host.add_device("up1", Framing::ethernet);
   host.configure({"link set up1 up", "neigh add 192.0.2.3 lladdr 02:00:00:00:00:03 dev up0"});
-  auto& neighbours = config.sites[0].neighbours;
+  auto& neighbours = config.sites[0].machines[0].neighbours;
   neighbours.push_back({.address = IpAddress::from_v4(kNeighbour + 1),
                         .interface = "up0",
                         .relation = config::Relation::peer});
   const auto dataplane = start();
   neighbours.push_back({.interface = "up1"});
-  dataplane->reconfigure(config, config.sites[0]);
+  dataplane->reconfigure(config, config.sites[0].machines[0]);
 
   for (const uint8_t sender : {2, 3, 4}) {
     send(wire, build_frame({kHostMac, {{2, 0, 0, 0, 0, sender}}}, build_tcp(segment(kFlow))));
@@ -233,7 +249,7 @@ TEST_F(OnInterfaces, SomeoneElsesProgramIsNamedAndLeftAlone) {
 TEST_F(OnInterfaces, FallsBackToGenericModeWhereTheDriverHasNoXdp) {
   host.configure(
       {"link add br0 address 02:00:00:00:00:01 type bridge", "link set up0 master br0", "link set br0 up"});
-  config.sites[0].neighbours[0].interface = "br0";
+  config.sites[0].machines[0].neighbours[0].interface = "br0";
   const auto dataplane = start();
   EXPECT_EQ(Interface("br0").attached()->mode, XdpMode::generic);
   send(wire, framed(syn()));
@@ -245,9 +261,28 @@ TEST_F(OnInterfaces, AttachesNativelyWithJumboFramesAndSeveralQueues) {
       {"link add big0 mtu 9000 numrxqueues 4 numtxqueues 4 type veth peer name big1 mtu 9000 "
        "numrxqueues 4 numtxqueues 4",
        "link set big0 up", "link set big1 up"});
-  config.sites[0].neighbours[0].interface = "big0";
+  config.sites[0].machines[0].neighbours[0].interface = "big0";
   const auto dataplane = start();
   EXPECT_EQ(Interface("big0").attached()->mode, XdpMode::native);
+}
+
+TEST_F(OnInterfaces, SpreadsFlowsOverAQueueForEachOfTheCards) {
+  const std::array card = {host.add_device("many0", Framing::ethernet, seawall::Queues::many),
+                           host.add_device("many0", Framing::ethernet, seawall::Queues::many)};
+  host.configure({"link set many0 up"});
+  config.sites[0].machines[0].neighbours[0].interface = "many0";
+  const auto dataplane = start();
+  if (Interface("many0").receive_queues() == 1) GTEST_SKIP() << "this kernel's TAP does not tell its queues";
+  ASSERT_EQ(dataplane->queue_count(), 2);
+  Flow flow = kFlow;
+  for (flow.client_port = 1; flow.client_port <= 40; ++flow.client_port) {
+    dataplane->add_flow(flow);
+    for (const UniqueFd& queue : card) send(queue, framed(segment(flow)));
+    turn_loop();
+    const auto [first, last] = queues_of_clean.equal_range(flow.client_port);
+    const auto expected = testing::Pair(flow.client_port, range_of(hash_flow(flow, kSeed), 2));
+    EXPECT_THAT(std::vector(first, last), testing::ElementsAre(expected, expected));
+  }
 }
 
 // A bond puts its program on its members, and XDP names the member. Not every kernel has bonds.

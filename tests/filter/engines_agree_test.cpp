@@ -93,13 +93,20 @@ TEST(Engines, BatchesOnManyThreadsShareOneLimitOnAnswers) {
   const uint32_t limit = mesh().filter.syns_per_network_per_s;
   std::deque<BatchFilter> threads;
   for (int i = 0; i < 8; ++i) threads.emplace_back(rig.tables().memory());
-  uint32_t answers = 0;
-  for (uint32_t i = 0; i < 2 * limit; ++i) {
-    Bytes frame = framed(syn());
-    const std::span<uint8_t> view = frame;
-    answers += is_answered(threads[i % threads.size()].run({&view, 1}, rig.now)[0].verdict) ? 1 : 0;
-  }
-  EXPECT_NEAR(answers, limit, 1);
+  const auto count_answers = [&] {
+    uint32_t answers = 0;
+    for (uint32_t i = 0; i < 2 * limit; ++i) {
+      packet::TcpPacket tcp = syn();
+      tcp.sequence = to_nanoseconds(rig.now);
+      Bytes frame = framed(tcp);
+      const std::span<uint8_t> view = frame;
+      answers += is_answered(threads[i % threads.size()].run({&view, 1}, rig.now)[0].verdict) ? 1 : 0;
+    }
+    return answers;
+  };
+  EXPECT_NEAR(count_answers(), limit, limit / 4.0) << "a quarter of the first burst is sampled";
+  rig.now += 1s;
+  EXPECT_NEAR(count_answers(), limit, 1);
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ inline config::MeshConfig mesh() {
   config::MeshConfig mesh;
   mesh.prefixes = {*Prefix::parse("203.0.113.0/24")};
   mesh.services = {{.name = "api", .endpoint = service()}};
-  mesh.sites.emplace_back().neighbours = {
+  mesh.sites.emplace_back().machines.emplace_back().neighbours = {
       {.name = "transit", .address = IpAddress::from_v4(kNeighbour), .interface = "up0"}};
   mesh.origins.emplace_back().gateways.emplace_back().address = IpAddress::from_v4(kGateway);
   mesh.filter.flows = 1000;

@@ -15,7 +15,7 @@ TEST(FlowTable, HoldsItsWholeCapacityThroughChurnAndThenRefuses) {
   constexpr uint32_t kReplaced = 1'000'000;
   NativeFilter filter({.flows = kFlows, .rules = {16, 16}});
   Tables& tables = filter.tables();
-  tables.configure(mesh(), mesh().sites[0], kMaxPacketBytes);
+  tables.configure(mesh(), mesh().sites[0].machines[0], kMaxPacketBytes);
   for (uint32_t i = 0; i < kFlows + kReplaced; ++i) {
     if (i >= kFlows) tables.remove_flow(flow_number(i - kFlows));
     ASSERT_TRUE(tables.add_flow(flow_number(i))) << i;
@@ -35,7 +35,7 @@ TEST(FlowTable, DoubledHoldsTwiceAsManyBehindTheSameSketches) {
   constexpr uint32_t kFlows = 100'000;
   NativeFilter filter({.flows = kFlows, .rules = {16, 16}, .doubled = true});
   Tables& tables = filter.tables();
-  tables.configure(mesh(), mesh().sites[0], kMaxPacketBytes);
+  tables.configure(mesh(), mesh().sites[0].machines[0], kMaxPacketBytes);
   EXPECT_EQ(tables.state().geometry.flow_sketches.count,
             plan_geometry({.flows = kFlows}).flow_sketches.count);
   for (uint32_t i = 0; i < 2 * kFlows; ++i) ASSERT_TRUE(tables.add_flow(flow_number(i))) << i;

@@ -170,21 +170,15 @@ TEST_F(Limits, AClientWhoseAddressIsForgedConnectsOnARepeatedSyn) {
   std::vector<Flow> waiting;
   for (uint16_t port = 1; port <= 40; ++port) waiting.push_back({kClient, kService, port, 443});
   const auto try_all = [&] {
-    std::erase_if(waiting, [&](const Flow& flow) {
-      return rig.verdict(syn(flow)) == Verdict::syn_answered &&
-             rig.verdict(final_ack(flow)) == Verdict::handshake;
-    });
+    const auto answered = std::ranges::partition(
+        waiting, [&](const Flow& flow) { return rig.verdict(syn(flow)) != Verdict::syn_answered; });
+    for (const Flow& flow : answered) EXPECT_EQ(rig.verdict(final_ack(flow)), Verdict::handshake);
+    waiting.erase(answered.begin(), answered.end());
   };
   try_all();
   EXPECT_GE(waiting.size(), 38U);
-  // A SYN finds its cell taken by the flood 3% of the time, and then needs another repeat.
   passed_in(1s, flood);
   try_all();
-  EXPECT_LE(waiting.size(), 10U);
-  for (int repeat = 0; repeat < 7; ++repeat) {
-    passed_in(1s, flood);
-    try_all();
-  }
   EXPECT_THAT(waiting, testing::IsEmpty());
 }
 
@@ -205,6 +199,30 @@ TEST_F(Limits, AClientConnectsThoughAFloodFromItsNetworkRepeatsItsSyns) {
   passed_in(2s, [] { return syn({kClient + 256, kService, 1, 443}); });
   for (const Flow& flow : waiting)
     EXPECT_EQ(rig.verdict(syn(flow)), Verdict::syn_answered) << "after the flood";
+}
+
+TEST_F(Limits, ReplayedHandshakesEarnBoundedRefunds) {
+  config.filter.handshakes_per_source_per_s = config.filter.packets_per_source_per_s = 100'000;
+  rig.configure(config);
+  uint16_t port = 0;
+  const int answers = passed_in(5s, [&] {
+    rig.verdict(final_ack({kClient, kService, ++port, 443}));
+    return forged_syn(kClient);
+  });
+  EXPECT_THAT(answers, AllOf(Ge(4000), Le(605 * (1 + kRefundsPerAnswer))));
+}
+
+// At the default limit, a network is charged for a sample of its SYNs until it is watched.
+TEST_F(Limits, NoPatternOfSynsSlipsPastTheSampling) {
+  rig.configure(mesh());
+  EXPECT_NEAR(passed_in(200ms, [] { return syn(); }), 2000, 50) << "under the burst";
+  for (const Duration pause : {0ms, 300ms, 1100ms, 2500ms}) {
+    const Instant start = rig.now += 5s;
+    int answers = 0;
+    for (int pulse = 0; pulse < 10; ++pulse, rig.now += pause)
+      answers += passed_in(500ms, [&] { return forged_syn(kClient); });
+    EXPECT_LE(answers, 2000 * (to_seconds(rig.now - pause - start) + 1.3));
+  }
 }
 
 TEST_F(Limits, ForgedSegmentsDoNotUseUpAClientsShare) {
@@ -244,6 +262,15 @@ TEST_F(Limits, AnAllowedSourceIsExemptButCannotBeReflectedAt) {
 TEST_F(Limits, ALimitRuleCoversAllItsSourcesTogether) {
   rig.apply({rule_on("100.64.0.0/10", rules::Action::limit, {}, 1000)});
   EXPECT_NEAR(passed_in(2s, [&] { return forged_syn(0x64400000 + random.below(1 << 22)); }), 2100, 2);
+}
+
+TEST_F(Limits, EachOfFourMachinesPassesAQuarterOfItsSitesLimits) {
+  rig.tables().share_limits(4);
+  rig.apply({rule_on("100.64.0.0/10", rules::Action::limit, {}, 1000)});
+  EXPECT_NEAR(passed_in(2s, [&] { return forged_syn(0x64400000 + random.below(1 << 22)); }), 2100 / 4.0, 2);
+  EXPECT_NEAR(passed_in(5s, [&] { return forged_syn(kClient); }), 600 / 4.0, 3);
+  rig.tables().share_limits(1);
+  EXPECT_NEAR(passed_in(5s, [&] { return forged_syn(kClient); }), 500, 5);
 }
 
 TEST_F(Limits, AFloodAtTheSshPortLeavesBgpAlone) {

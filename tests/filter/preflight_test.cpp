@@ -25,11 +25,11 @@ class Preflight : public testing::Test {
     neighbour().local_address = IpAddress::from_v4(example::kHost);
   }
 
-  config::Neighbour& neighbour() { return mesh.sites[0].neighbours[0]; }
+  config::Neighbour& neighbour() { return mesh.sites[0].machines[0].neighbours[0]; }
 
   std::vector<Finding> problems(bool daemon_is_running = false) {
     std::vector<Finding> found;
-    host.visit([&] { found = check_site(mesh, mesh.sites[0], daemon_is_running); });
+    host.visit([&] { found = check_site(mesh, mesh.sites[0].machines[0], daemon_is_running); });
     std::erase_if(found, [](const Finding& finding) { return finding.level == Finding::Level::ok; });
     return found;
   }

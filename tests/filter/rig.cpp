@@ -35,7 +35,7 @@ Rig::Rig(Engine engine, rules::Capacity capacity) {
 }
 
 void Rig::configure(const config::MeshConfig& mesh) {
-  tables().configure(mesh, mesh.sites[0], example::kMaxPacketBytes);
+  tables().configure(mesh, mesh.sites[0].machines[0], example::kMaxPacketBytes);
 }
 
 void Rig::apply(const std::vector<rules::Change>& changes) {

@@ -78,7 +78,7 @@ TEST_F(Handshakes, LoseNoByteWhenTheFinalAckAndATinyFirstSegmentAreLost) {
   EXPECT_TRUE(eventually([&] {
     char byte = 0;
     auto& accepted = gateways[0]->accepted;
-    while (!accepted.empty() && ::read(accepted[0].socket.get(), &byte, 1) == 1) received += byte;
+    while (!accepted.empty() && accepted[0].socket.read({&byte, 1}) == 1) received += byte;
     return received.size() >= 4;
   }));
   EXPECT_EQ(received, "abcd");
@@ -100,7 +100,7 @@ TEST_F(Handshakes, ThatLoseTheRaceAreResetWithNothingAcknowledged) {
 }
 
 TEST_F(Handshakes, ThatAreForgedGetNoSocketAndAreForgotten) {
-  delivers = [](ByteView ip) { return (packet::parse_tcp(ip)->flags & packet::kSyn) != 0; };
+  delivers = [](ByteView ip) { return (segment_of(ip).flags & packet::kSyn) != 0; };
   const UniqueFd mute = dial();
   EXPECT_EQ(gateways[0]->logic.connections().silent_count(), 1);
   advance(KeyRing::kLeastOverlap);
@@ -146,12 +146,19 @@ TEST_P(ReusedPorts, OpenANewConnectionThatTheOldOneCannotHarm) {
   settle();
   route = usual;
 
-  if (GetParam() != 0) gateways[0]->logic.set_room({}, now);
+  if (GetParam() != 0) gateways[0]->supervisor.set_room({}, now);
   settle();
-  const Call fresh = call(GetParam(), 40000);
+  Call fresh{dial(40000)};
+  say(fresh.client, "?");
+  advance(700ms);  // the old one's time to answer a probe
+  auto& accepted = gateways[GetParam()]->accepted;
+  ASSERT_EQ(accepted.size(), 1);
+  fresh.server = std::move(accepted.front());
+  char first = 0;
+  ASSERT_TRUE(eventually([&] { return fresh.server.socket.read({&first, 1}) == 1; }));
   EXPECT_TRUE(converses(fresh));
 
-  abort_socket(old.server.socket);
+  old.server.socket.abort();
   gateways[0]->logic.connections().release(old.server.id, now);
   inject(0, old_first);
   for (size_t site = 0; site < kCount; ++site) {
@@ -160,6 +167,33 @@ TEST_P(ReusedPorts, OpenANewConnectionThatTheOldOneCannotHarm) {
     advance(3min);
   }
   EXPECT_EQ(sites[0]->logic.directory().size(), 1);
+}
+
+TEST_P(ReusedPorts, AreNotTakenFromALivingConnectionByAGuessedCookie) {
+  const Call made = call(0, 40000);
+  const packet::Flow flow = packet::parse_tcp(from_clients[0])->inbound_flow();
+  const PaperEdge& edge = sites[0]->edge;
+  const filter::GatewaySlot slot = edge.doors.value().doors.at(GetParam()).gateway;
+  const filter::CookieKeys& keys = edge.keys[slot];
+  for (const std::string_view payload : {"x", ""}) {
+    const std::uint32_t isn = packet::parse_tcp(from_clients[0])->sequence + (1U << 30) + payload.size();
+    const auto cookie =
+        filter::Cookie::draft(slot, keys.signing, {1460, 7, true}).sign(keys.keys[keys.signing], flow, isn);
+    const Bytes guess = packet::build_tcp({.ip = {flow.client, flow.service},
+                                           .source_port = flow.client_port,
+                                           .destination_port = flow.service_port,
+                                           .sequence = isn + 1,
+                                           .acknowledgement = cookie.value() + 1,
+                                           .flags = packet::kAck,
+                                           .window = 1000,
+                                           .payload = as_bytes(payload)});
+    // A repeat passes for the answer to a probe.
+    for (int copy = 0; copy < 10; ++copy) {
+      inject(0, guess);
+      advance(250ms);
+    }
+    ASSERT_TRUE(converses(made));
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(AtGateway, ReusedPorts, testing::Values(0, 1));
@@ -181,10 +215,10 @@ TEST(Tracker, TellsANewCookieThatLiesCloseToItsOwnFromALateSegment) {
 
 TEST_F(Handshakes, GoToTheNearestOriginWithRoomAndAreThenRefused) {
   sites[0]->mesh.sessions[gateways[1]->mesh.self()].round_trip = 80ms;
-  gateways[0]->logic.set_room({.wanted = 0, .bearable = 1}, now);
+  gateways[0]->supervisor.set_room({.wanted = 0, .bearable = 1}, now);
   settle();
   const Call elsewhere = call(2);
-  for (const auto& gateway : gateways) gateway->logic.set_room({}, now);
+  for (const auto& gateway : gateways) gateway->supervisor.set_room({}, now);
   settle();
   EXPECT_TRUE(was_reset(dial()));
   EXPECT_TRUE(converses(elsewhere));
@@ -192,8 +226,8 @@ TEST_F(Handshakes, GoToTheNearestOriginWithRoomAndAreThenRefused) {
 
 TEST_F(Handshakes, AvoidAGatewayThatCannotServeTheirService) {
   sites[0]->mesh.sessions[gateways[1]->mesh.self()].round_trip = 80ms;
-  gateways[0]->logic.set_room({1, 1, {stable_hash(config.services[0].name)}}, now);
-  gateways[1]->logic.set_room({1, 1, {stable_hash("another")}}, now);
+  gateways[0]->supervisor.set_room({1, 1, {stable_hash(config.services[0].name)}}, now);
+  gateways[1]->supervisor.set_room({1, 1, {stable_hash("another")}}, now);
   settle();
   EXPECT_TRUE(converses(call(2)));
   EXPECT_EQ(gateways[0]->logic.connections().open_count(), 0);
@@ -202,7 +236,7 @@ TEST_F(Handshakes, AvoidAGatewayThatCannotServeTheirService) {
 TEST_F(Handshakes, WhoseResetWasLostAreResetAgain) {
   Call made = call();
   delivers = [](ByteView) { return false; };
-  abort_socket(made.server.socket);
+  made.server.socket.abort();
   gateways[0]->logic.connections().release(made.server.id, now);
   settle();
   delivers = [](ByteView) { return true; };
@@ -267,8 +301,7 @@ TEST_F(RaisedMss, CarriesLongSegmentsFromTheFirstOn) {
   EXPECT_EQ(std::ranges::max(from_clients, {}, &Bytes::size).size(), 1492);
   ASSERT_EQ(gateways[0]->accepted.size(), 1);
   std::string received(5000, '\0');
-  const int server = gateways[0]->accepted[0].socket.get();
-  received.resize(std::max<ssize_t>(0, ::read(server, received.data(), received.size())));
+  received.resize(std::max<ssize_t>(0, gateways[0]->accepted[0].socket.read(received)));
   EXPECT_TRUE(received == noise(4000));
 }
 
@@ -282,9 +315,11 @@ TEST_F(RaisedMss, DoesNotHideDamageBehindAFreshChecksum) {
   damaged.back() ^= 1;
   inject(0, damaged);
   route = [](const auto&) { return 0; };
-  std::string received(1440, '\0');
-  ASSERT_TRUE(eventually(
-      [&] { return ::recv(made.server.socket.get(), received.data(), received.size(), MSG_PEEK) == 1440; }));
+  std::string received;
+  ASSERT_TRUE(eventually([&] {
+    for (char byte = 0; made.server.socket.read({&byte, 1}) == 1;) received += byte;
+    return received.size() >= 1440;
+  }));
   EXPECT_TRUE(received == noise(1440));
 }
 
@@ -297,7 +332,7 @@ TEST_P(WindowScales, LetTheGatewaySeeTheClientsWholeWindow) {
   settle();
   tcp_info server{};
   socklen_t size = sizeof server;
-  ::getsockopt(made.server.socket.get(), IPPROTO_TCP, TCP_INFO, &server, &size);
+  ::getsockopt(made.server.socket.kernel_socket(), IPPROTO_TCP, TCP_INFO, &server, &size);
   EXPECT_EQ(server.tcpi_snd_wscale, packet::parse_tcp(from_clients[0])->options.window_scale.value());
   EXPECT_TRUE(carries(made.server.socket, made.client, noise(1'000'000)));
 }

@@ -13,16 +13,10 @@ using packet::TcpPacket;
 
 constexpr std::uint16_t kPort = 40000;
 
-class OldFlows : public Rig {
+class OldFlows : public RigOnEitherTcp {
  protected:
-  /// Closes without a packet, as a NAT forgets.
-  static void vanish(UniqueFd& client) {
-    const int on = 1;
-    ASSERT_EQ(::setsockopt(client.get(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on), 0);
-    client = {};
-  }
   void close_server(Call& made) {
-    made.server.socket = {};
+    made.server.socket.close();
     table().release(made.server.id, now);
     settle();
   }
@@ -34,15 +28,8 @@ class OldFlows : public Rig {
     ::setsockopt(made.client.get(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof on);
     ASSERT_TRUE(eventually([&] { return packet::parse_tcp(from_clients.back())->acknowledgement == end; }));
   }
-  /// Leaves the gateway's flow open, and connects from the same port to gateway 1.
-  Call replace_elsewhere(Call& old) {
-    vanish(old.client);
-    gateways[0]->logic.set_room({}, now);
-    settle();
-    return call(1, kPort);
-  }
   std::uint32_t cookie_at(size_t gateway) {
-    return gateways[gateway]->logic.publisher().run().flows.begin()->second;
+    return gateways[gateway]->supervisor.publisher().run().flows.begin()->second;
   }
   /// Shows a site the client's last segment, as it would be once the answers have run past another cookie.
   void acknowledge_past(std::uint32_t cookie) {
@@ -55,7 +42,9 @@ class OldFlows : public Rig {
   ConnectionTable& table(size_t gateway = 0) { return gateways[gateway]->logic.connections(); }
 };
 
-TEST_F(OldFlows, OfAnEndedRunDrawNoResetFromARestartedSite) {
+INSTANTIATE_TEST_SUITE_P(On, OldFlows, kEitherTcp);
+
+TEST_P(OldFlows, OfAnEndedRunDrawNoResetFromARestartedSite) {
   Call old = call(0, kPort);
   const std::uint32_t old_cookie = cookie_at(0);
   vanish(old.client);
@@ -69,7 +58,7 @@ TEST_F(OldFlows, OfAnEndedRunDrawNoResetFromARestartedSite) {
   EXPECT_EQ(sites[0]->logic.counts().reset, 0);
 }
 
-TEST_F(OldFlows, OfADeadGatewayDrawNoReset) {
+TEST_P(OldFlows, OfADeadGatewayDrawNoReset) {
   Call old = call(0, kPort);
   const std::uint32_t old_cookie = cookie_at(0);
   vanish(old.client);
@@ -80,7 +69,7 @@ TEST_F(OldFlows, OfADeadGatewayDrawNoReset) {
   EXPECT_THAT(to_clients, testing::IsEmpty());
 }
 
-TEST_F(OldFlows, AtAnotherGatewayTakeNoSegmentAway) {
+TEST_P(OldFlows, AtAnotherGatewayTakeNoSegmentAway) {
   Call old = call(0, kPort);
   const Call fresh = replace_elsewhere(old);
   const std::uint64_t before = table(1).counts().packets_in;
@@ -88,7 +77,7 @@ TEST_F(OldFlows, AtAnotherGatewayTakeNoSegmentAway) {
   EXPECT_GT(table(1).counts().packets_in, before);
 }
 
-TEST_F(OldFlows, AtAnotherGatewayEndSoThatTheNewOneCanBeReset) {
+TEST_P(OldFlows, AtAnotherGatewayEndSoThatTheNewOneCanBeReset) {
   Call old = call(0, kPort);
   const Call fresh = replace_elsewhere(old);
   advance(5s);
@@ -97,7 +86,7 @@ TEST_F(OldFlows, AtAnotherGatewayEndSoThatTheNewOneCanBeReset) {
   EXPECT_TRUE(converses(fresh));
 }
 
-TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndTheNewOne) {
+TEST_P(OldFlows, ThatAreHeardOfLateDoNotEndTheNewOne) {
   delays = [&](const auto& letter) {
     return letter.from.id == gateways[0]->mesh.self() && letter.to == gateways[1]->mesh.self();
   };
@@ -108,7 +97,7 @@ TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndTheNewOne) {
   EXPECT_TRUE(converses(fresh));
 }
 
-TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndANewOneWhoseClientIsOffline) {
+TEST_P(OldFlows, ThatAreHeardOfLateDoNotEndANewOneWhoseClientIsOffline) {
   delays = [&](const auto& letter) {
     return letter.from.id == gateways[0]->mesh.self() && letter.to == gateways[1]->mesh.self();
   };
@@ -123,7 +112,7 @@ TEST_F(OldFlows, ThatAreHeardOfLateDoNotEndANewOneWhoseClientIsOffline) {
   EXPECT_EQ(sites[0]->logic.directory().size(), 1);
 }
 
-TEST_F(OldFlows, AreNotInferredFromAcknowledgementsThatWereLongOvertaken) {
+TEST_P(OldFlows, AreNotInferredFromAcknowledgementsThatWereLongOvertaken) {
   const Call made = call();
   ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
   const Bytes early = from_clients.back();
@@ -137,7 +126,7 @@ TEST_F(OldFlows, AreNotInferredFromAcknowledgementsThatWereLongOvertaken) {
   EXPECT_FALSE(was_reset(made.client));
 }
 
-TEST_F(OldFlows, AreNotInferredFromAnUploadsSegmentsThatWereLongOvertaken) {
+TEST_P(OldFlows, AreNotInferredFromAnUploadsSegmentsThatWereLongOvertaken) {
   const Call made = call();
   ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
   const Bytes early = from_clients.back();
@@ -152,7 +141,7 @@ TEST_F(OldFlows, AreNotInferredFromAnUploadsSegmentsThatWereLongOvertaken) {
   EXPECT_FALSE(was_reset(made.client));
 }
 
-TEST_F(OldFlows, AreNotEndedByStraysThatCameDuringAStall) {
+TEST_P(OldFlows, AreNotEndedByStraysThatCameDuringAStall) {
   const Call made = call();
   ASSERT_TRUE(converses(made));
   ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
@@ -175,7 +164,7 @@ TEST_F(OldFlows, AreNotEndedByStraysThatCameDuringAStall) {
   EXPECT_FALSE(was_reset(made.client));
 }
 
-TEST_F(OldFlows, AreNotInferredFromForgedSegmentsWhileTheClientIsOffline) {
+TEST_P(OldFlows, AreNotInferredFromForgedSegmentsWhileTheClientIsOffline) {
   const Call made = call();
   ASSERT_TRUE(converses(made));
   TcpPacket forged = *packet::parse_tcp(from_clients.back());
@@ -203,7 +192,7 @@ TEST(Tracker, ForgetsAResetOnceTheClientGoesOn) {
   EXPECT_FALSE(tracker.client_has_left());
 }
 
-TEST_F(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
+TEST_P(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
   delays = [&](const auto& letter) {
     return letter.topic == mesh::Topic::directory && letter.to == gateways[0]->mesh.self();
   };
@@ -219,10 +208,10 @@ TEST_F(OldFlows, KeepNoResetFromANewOneWhoseGatewayDiedBeforeItToldThem) {
   EXPECT_TRUE(eventually([&] { return was_reset(fresh.client); }));
 }
 
-TEST_F(OldFlows, KeepNoResetFromAHandshakeWhoseGatewayDied) {
+TEST_P(OldFlows, KeepNoResetFromAHandshakeWhoseGatewayDied) {
   Call old = call(0, kPort);
   vanish(old.client);
-  gateways[0]->logic.set_room({}, now);
+  gateways[0]->supervisor.set_room({}, now);
   settle();
   const UniqueFd fresh = dial(kPort);
   delivers = [](ByteView) { return false; };
@@ -234,7 +223,7 @@ TEST_F(OldFlows, KeepNoResetFromAHandshakeWhoseGatewayDied) {
   EXPECT_TRUE(was_reset(fresh));
 }
 
-TEST_F(OldFlows, HideNoRecentClientOfADeadGatewayBehindTheirProbes) {
+TEST_P(OldFlows, HideNoRecentClientOfADeadGatewayBehindTheirProbes) {
   Call old = call(0, kPort);
   const Call fresh = replace_elsewhere(old);
   route = [](const auto&) { return std::nullopt; };
@@ -262,7 +251,7 @@ TEST(Tracker, TakesNoNewCookieForAnAcknowledgementOfALongAnswer) {
   EXPECT_FALSE(tracker.fits(at(200'000)));
 }
 
-TEST_F(OldFlows, AnswerNoSegmentThatOvertookTheFirstOfANewConnection) {
+TEST_P(OldFlows, AnswerNoSegmentThatOvertookTheFirstOfANewConnection) {
   Call old = call(0, kPort);
   close_and_tell(old);
   old.client = {};
@@ -283,7 +272,7 @@ TEST_F(OldFlows, AnswerNoSegmentThatOvertookTheFirstOfANewConnection) {
   }
 }
 
-TEST_F(OldFlows, AreNotForgottenBeforeAClientThatNeverClosedIsReset) {
+TEST_P(OldFlows, AreNotForgottenBeforeAClientThatNeverClosedIsReset) {
   Call made = call();
   close_and_tell(made);
   advance(1min);
@@ -297,7 +286,7 @@ TEST_F(OldFlows, AreNotForgottenBeforeAClientThatNeverClosedIsReset) {
   EXPECT_THAT(sites[0]->edge.flows, testing::IsEmpty());
 }
 
-TEST_F(OldFlows, ThatNobodyConfirmsGiveWayOnlyInACrowdedTable) {
+TEST_P(OldFlows, ThatNobodyConfirmsGiveWayOnlyInACrowdedTable) {
   std::vector<Call> calls(20);
   std::ranges::generate(calls, [this] { return call(); });
   route = [](const auto&) { return std::nullopt; };
@@ -311,11 +300,11 @@ TEST_F(OldFlows, ThatNobodyConfirmsGiveWayOnlyInACrowdedTable) {
   EXPECT_FALSE(was_reset(calls.back().client));
 }
 
-TEST_F(OldFlows, GiveWayToTheConnectionsOfOtherGateways) {
+TEST_P(OldFlows, GiveWayToTheConnectionsOfOtherGateways) {
   config.filter.flows = 10;
   Call closed = call();
   close_and_tell(closed);
-  gateways[0]->logic.set_room({}, now);
+  gateways[0]->supervisor.set_room({}, now);
   settle();
   std::vector<Call> calls(9);
   std::ranges::generate(calls, [this] { return call(1); });
@@ -323,17 +312,18 @@ TEST_F(OldFlows, GiveWayToTheConnectionsOfOtherGateways) {
   EXPECT_EQ(sites[0]->edge.flows.size(), 9);
 }
 
-TEST_F(OldFlows, OfARemovedServiceStillGetTheirAnswers) {
+TEST_P(OldFlows, OfARemovedServiceStillGetTheirAnswers) {
   config.prefixes = {*Prefix::parse("203.0.113.0/24")};
   const Call made = call();
   config.services[0].endpoint.port = 444;
+  advance(SiteLogic::kTickPeriod);
   say(made.server.socket, "answer");
   settle();
   char first = 0;
   EXPECT_EQ(::read(made.client.get(), &first, 1), 1);
 }
 
-TEST_F(OldFlows, OfSilentHandshakesAreFewForEachSource) {
+TEST_P(OldFlows, OfSilentHandshakesAreFewForEachSource) {
   config.filter.flows = 1000;
   std::vector<UniqueFd> clients(40);
   std::ranges::generate(clients, [this] { return dial(); });
@@ -344,7 +334,7 @@ TEST_F(OldFlows, OfSilentHandshakesAreFewForEachSource) {
 TEST(ClosedFlows, SpareLightSourcesAndAnswersThatAreGettingThrough) {
   const Instant now(1h);
   FlowStates flows;
-  ClosedFlows closed(flows);
+  ClosedFlows closed(flows, {});
   const auto add = [&](std::uint32_t source, std::uint16_t port, Duration age, Duration stood) {
     const packet::Flow flow{.client = source, .client_port = port};
     FlowState state{

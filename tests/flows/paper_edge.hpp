@@ -33,9 +33,11 @@ class PaperEdge : public Edge {
     former_keys[slot].assign(former.begin(), former.end());
   }
   void set_doors(const Endpoint&, const std::optional<Doors>& fresh) override { doors = fresh; }
-  void send(ByteView ip, Link) override { sent.emplace_back(ip.begin(), ip.end()); }
+  void send(const packet::Flow&, ByteView ip, Link) override { sent.emplace_back(ip.begin(), ip.end()); }
+  void reset_recent(mesh::RunId run) override { on_reset_recent(run); }
   [[nodiscard]] std::vector<Link> dead_ends() const override { return without_way_out; }
 
+  std::function<void(mesh::RunId)> on_reset_recent = [](mesh::RunId) {};
   size_t capacity = SIZE_MAX;
   size_t room_for_gone = 0;
   absl::flat_hash_set<packet::Flow> flows;

@@ -26,17 +26,52 @@ void acknowledge_now(const UniqueFd& socket) {
 }  // namespace
 
 Rig::Site::Site(Rig& rig, size_t index)
-    : mesh(rig.post, rig.config.sites[index], rig.last_run_ = rig.last_run_.next()),
+    : mesh(rig.post, rig.config.sites[index].machines[0], rig.last_run_ = rig.last_run_.next(),
+           kThreadsOfASite),
       logic(
-          mesh, rig.config, edge, [this](const Arrival& arrival) { arrivals.push_back(arrival); }, rig.now) {}
+          mesh, rig.config, edge, [this](const Arrival& arrival) { arrivals.push_back(arrival); }, rig.now) {
+  for (size_t thread = 0; thread < kThreadsOfASite; ++thread) {
+    forwarders.push_back(&logic.add_forwarder(lanes.emplace_back(mesh, mesh::packet_lane(thread)),
+                                              [this](ByteView ip, Link link) { edge.send({}, ip, link); }));
+  }
+  edge.on_reset_recent = [this, &rig](RunId run) {
+    for (Forwarder* forwarder : forwarders) forwarder->reset_recent(run, rig.now);
+  };
+}
+
+Rig::Shard::Shard(Rig& rig, Gateway& gateway, size_t index)
+    : mesh(gateway.mesh, mesh::packet_lane(index)),
+      logic(mesh, rig.config, gateway.supervisor.shards().spent_cookies(index), rig.max_sockets,
+            {.admit = [&gateway](const Caller&) { return gateway.admitting; },
+             .accept =
+                 [&gateway, &rig](Connection made) {
+                   gateway.accepted.push_back(
+                       {made.id, made.caller, {std::move(made.tcp), rig.now, rig.tcp_kind}});
+                 }},
+            rig.now) {}
 
 Rig::Gateway::Gateway(Rig& rig, size_t index)
-    : mesh(rig.post, *rig.config.gateways()[index], rig.last_run_ = rig.last_run_.next()),
-      logic(mesh, rig.config,
-            {.admit = [this](const Caller&) { return admitting; },
-             .accept = [this](Connection connection) { accepted.push_back(std::move(connection)); }},
-            rig.disks[index].path() / "flows.log", rig.now) {
-  logic.set_room({1, 1}, rig.now);
+    : mesh(rig.post, *rig.config.gateways()[index], rig.last_run_ = rig.last_run_.next(), rig.shard_count),
+      supervisor(mesh, rig.config, rig.disks[index].path() / "flows.log", rig.now),
+      shards(rig.start_shards(*this)),
+      logic(shards.front()->logic) {
+  supervisor.set_room({1, 1}, rig.now);
+}
+
+std::vector<std::unique_ptr<Rig::Shard>> Rig::start_shards(Gateway& gateway) {
+  std::vector<std::unique_ptr<Shard>> shards(shard_count);
+  for (size_t i = 0; i < shards.size(); ++i) shards[i] = std::make_unique<Shard>(*this, gateway, i);
+  return shards;
+}
+
+void Rig::restart_shard(size_t gateway, size_t index) {
+  Gateway& owner = *gateways[gateway];
+  const mesh::Address address = owner.shards[index]->mesh.as_peer().address();
+  std::erase_if(post.letters, [&](const auto& letter) {
+    return letter.from.address() == address || mesh::Address(letter.to, letter.lane) == address;
+  });
+  owner.shards[index] = std::make_unique<Shard>(*this, owner, index);
+  owner.supervisor.shards().handle_lane(owner.shards[index]->mesh.as_peer());
 }
 
 Rig::Controller::Controller(Rig& rig, size_t index)
@@ -47,7 +82,7 @@ Rig::Rig() {
   config.services = {{.name = "pay", .endpoint = kService}};
   for (size_t i = 0; i < kCount; ++i) {
     const auto step = static_cast<double>(i);
-    config.sites.push_back({member(config::Role::site, fmt::format("site{}", i), -step)});
+    config.sites.push_back({.machines = {{member(config::Role::site, fmt::format("site{}", i), -step)}}});
     config.controllers.push_back({member(config::Role::controller, fmt::format("controller{}", i), 0)});
     config.origins.push_back({.applications = {{"pay", {}}},
                               .gateways = {{member(config::Role::gateway, fmt::format("gateway{}", i), 0)}}});
@@ -73,6 +108,8 @@ void Rig::start_gateway(size_t index) {
   kill_gateway(index);
   gateways[index] = std::make_unique<Gateway>(*this, index);
   join(gateways[index]->mesh);
+  for (const auto& shard : gateways[index]->shards)
+    gateways[index]->supervisor.shards().handle_lane(shard->mesh.as_peer());
 }
 
 void Rig::kill_site(size_t index) {
@@ -125,8 +162,28 @@ void Rig::begin_session(PaperMesh& mesh, const mesh::Peer& peer) {
   mesh.sessions[peer.id] = peer;
   for (size_t i = 0; i < kCount; ++i) {
     if (sites[i] && &sites[i]->mesh == &mesh) sites[i]->logic.handle_session(peer, now);
-    if (gateways[i] && &gateways[i]->mesh == &mesh) gateways[i]->logic.handle_session(peer, now);
+    if (!gateways[i] || &gateways[i]->mesh != &mesh) continue;
+    gateways[i]->supervisor.handle_session(peer, now);
+    for (const auto& shard : gateways[i]->shards) shard->logic.handle_lane(peer);
   }
+}
+
+void Rig::deliver(const PaperMesh::Letter& letter, Gateway& gateway) {
+  if (mesh::is_packet_lane(letter.lane)) {
+    gateway.shards.at(mesh::packet_lane_index(letter.lane))
+        ->logic.handle(letter.topic, letter.from, letter.payload, now);
+  } else if (letter.topic == mesh::Topic::directory) {
+    gateway.supervisor.handle_directory(letter.from, letter.payload, now);
+  } else if (letter.topic == mesh::Topic::flows &&
+             gateway.supervisor.shards().handle_report(letter.from, letter.payload)) {
+    gateway.supervisor.shards().publish();
+  }
+}
+
+void Rig::deliver(const PaperMesh::Letter& letter, Site& site) {
+  if (letter.topic != mesh::Topic::tunnel)
+    return site.logic.handle(letter.topic, letter.from, letter.payload, now);
+  site.forwarders.at(mesh::packet_lane_index(letter.lane))->handle_frame(letter.from, letter.payload, now);
 }
 
 bool Rig::deliver_letters() {
@@ -134,16 +191,15 @@ bool Rig::deliver_letters() {
   std::deque<PaperMesh::Letter> held;
   for (; !post.letters.empty(); post.letters.pop_front()) {
     const PaperMesh::Letter& letter = post.letters.front();
-    const bool cut = cut_off_.contains(letter.to) || cut_off_.contains(letter.from.id);
-    if (paused_.contains(letter.to) || (cut && letter.reliable) || delays(letter)) {
+    const bool is_local = letter.to == letter.from.id;
+    const bool cut = !is_local && (cut_off_.contains(letter.to) || cut_off_.contains(letter.from.id));
+    if (paused_.contains(letter.to) || (cut && letter.reliable) || (!is_local && delays(letter))) {
       held.push_back(letter);
     } else if (!cut) {
       any = true;
       for (size_t i = 0; i < kCount; ++i) {
-        if (sites[i] && sites[i]->mesh.self() == letter.to)
-          sites[i]->logic.handle(letter.topic, letter.from, letter.payload, now);
-        if (gateways[i] && gateways[i]->mesh.self() == letter.to)
-          gateways[i]->logic.handle(letter.topic, letter.from, letter.payload, now);
+        if (sites[i] && sites[i]->mesh.self() == letter.to) deliver(letter, *sites[i]);
+        if (gateways[i] && gateways[i]->mesh.self() == letter.to) deliver(letter, *gateways[i]);
       }
     }
   }
@@ -161,8 +217,11 @@ bool Rig::carry_packets() {
   }
   for (size_t i = 0; i < kCount; ++i) {
     if (gateways[i] && !paused_.contains(gateways[i]->mesh.self())) {
-      gateways[i]->logic.connections().pump(now);
-      gateways[i]->logic.connections().publish();
+      for (const auto& shard : gateways[i]->shards) {
+        shard->logic.connections().pump(now);
+        shard->logic.report();
+      }
+      gateways[i]->supervisor.shards().publish();
     }
     if (!sites[i]) continue;
     for (const Bytes& ip : std::exchange(sites[i]->edge.sent, {})) {
@@ -175,7 +234,10 @@ bool Rig::carry_packets() {
 
 void Rig::inject(size_t site, ByteView ip) {
   if (!sites[site]) return;
-  if (const auto clean = sites[site]->edge.filter(ip)) sites[site]->logic.handle_packet(*clean, now);
+  const auto clean = sites[site]->edge.filter(ip);
+  if (!clean) return;
+  const mesh::Address lane = lane_of(sites[site]->mesh, sites[site]->mesh.self(), clean->flow);
+  sites[site]->forwarders[mesh::packet_lane_index(lane.lane)]->handle_packet(*clean, now);
 }
 
 void Rig::settle() {
@@ -192,8 +254,8 @@ void Rig::advance(Duration span) {
     for (size_t i = 0; i < kCount; ++i) {
       if (sites[i]) sites[i]->logic.tick(now);
       if (gateways[i] && !paused_.contains(gateways[i]->mesh.self())) {
-        gateways[i]->logic.connections().tick(now);
-        if (slow_tick) gateways[i]->logic.tick(now);
+        for (const auto& shard : gateways[i]->shards) shard->logic.tick(now, idle_share);
+        if (slow_tick) gateways[i]->supervisor.tick(now);
       }
       if (slow_tick && i < controllers.size()) controllers[i]->witness.tick();
     }
@@ -202,10 +264,22 @@ void Rig::advance(Duration span) {
 
 bool Rig::eventually(const std::function<bool()>& condition) {
   for (const Instant limit = Clock::now() + 30s; Clock::now() < limit; std::this_thread::sleep_for(200us)) {
+    // Virtual time may stand still, and the clients' kernel would miss the acknowledgements that are delayed.
+    for (const auto& gateway : gateways) {
+      if (!gateway || paused_.contains(gateway->mesh.self())) continue;
+      for (const auto& shard : gateway->shards) shard->logic.connections().tcp().tick(now);
+    }
     settle();
     if (condition()) return true;
   }
   return false;
+}
+
+bool Rig::in_real_time(const std::function<bool()>& condition) {
+  return eventually([&, began = Clock::now(), virtually_began = now] {
+    if (now - virtually_began < Clock::now() - began) advance(SiteLogic::kTickPeriod);
+    return condition();
+  });
 }
 
 UniqueFd Rig::dial(std::uint16_t port) {
@@ -230,23 +304,35 @@ Rig::Call Rig::call(size_t gateway, std::uint16_t port) {
   made.server = std::move(accepted.front());
   accepted.pop_front();
   char first = 0;
-  EXPECT_EQ(::read(made.server.socket.get(), &first, 1), 1);
+  EXPECT_EQ(made.server.socket.read({&first, 1}), 1);
   EXPECT_TRUE(carries(made.server.socket, made.client, "!"));
   acknowledge_now(made.client);
   settle();
   return made;
 }
 
-bool Rig::carries(const UniqueFd& from, const UniqueFd& to, const std::string& text) {
+void Rig::vanish(UniqueFd& client) {
+  const int on = 1;
+  ASSERT_EQ(::setsockopt(client.get(), IPPROTO_TCP, TCP_REPAIR, &on, sizeof on), 0);
+  client = {};
+}
+
+Rig::Call Rig::replace_elsewhere(Call& old) {
+  vanish(old.client);
+  gateways[0]->supervisor.set_room({}, now);
+  settle();
+  return call(1, old.server.caller.client.port);
+}
+
+bool Rig::carries(AnySocket from, AnySocket to, const std::string& text) {
   std::string_view unsent = text;
   std::string received;
   std::string buffer(size_t{1} << 16, '\0');
   bool broken = false;
   const bool finished = eventually([&] {
-    unsent.remove_prefix(
-        std::max<ssize_t>(::send(from.get(), unsent.data(), unsent.size(), MSG_NOSIGNAL), 0));
+    unsent.remove_prefix(std::max<ssize_t>(from.write(unsent), 0));
     ssize_t size = 0;
-    while ((size = ::read(to.get(), buffer.data(), buffer.size())) > 0) received.append(buffer, 0, size);
+    while ((size = to.read(buffer)) > 0) received.append(buffer, 0, size);
     broken = size == 0 || errno != EAGAIN;
     return broken || received.size() >= text.size();
   });
@@ -262,13 +348,8 @@ bool Rig::converses(const Call& call) {
   return true;
 }
 
-void Rig::say(const UniqueFd& socket, std::string_view text) {
-  EXPECT_EQ(::send(socket.get(), text.data(), text.size(), MSG_NOSIGNAL), std::ssize(text));
-}
-
-bool Rig::was_reset(const UniqueFd& socket) {
-  pollfd state = {.fd = socket.get()};
-  return ::poll(&state, 1, 0) > 0 && (state.revents & POLLERR) != 0;
+void Rig::say(AnySocket socket, std::string_view text) {
+  EXPECT_EQ(socket.write(text), std::ssize(text));
 }
 
 }  // namespace seawall::flows

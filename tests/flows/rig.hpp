@@ -11,29 +11,47 @@
 #include <set>
 
 #include "flows/gateway/gateway_logic.hpp"
+#include "flows/shard/shard_logic.hpp"
 #include "flows/site/site_logic.hpp"
 #include "tests/flows/paper_edge.hpp"
 #include "tests/flows/paper_mesh.hpp"
+#include "tests/flows/server_socket.hpp"
 
 namespace seawall::flows {
 
 class Rig : public testing::Test {
  protected:
   static constexpr size_t kCount = 3;
+  static constexpr size_t kThreadsOfASite = 2;
 
+  struct Accepted {
+    FlowId id;
+    Caller caller;
+    ServerSocket socket;
+  };
   struct Site {
     Site(Rig& rig, size_t index);
     PaperMesh mesh;
     PaperEdge edge;
     std::vector<Arrival> arrivals;
     SiteLogic logic;
+    std::deque<PaperMesh> lanes;
+    std::vector<Forwarder*> forwarders;
+  };
+  struct Gateway;
+  struct Shard {
+    Shard(Rig& rig, Gateway& gateway, size_t index);
+    PaperMesh mesh;
+    ShardLogic logic;
   };
   struct Gateway {
     Gateway(Rig& rig, size_t index);
     PaperMesh mesh;
     bool admitting = true;
-    std::deque<Connection> accepted;
-    GatewayLogic logic;
+    std::deque<Accepted> accepted;
+    GatewayLogic supervisor;
+    std::vector<std::unique_ptr<Shard>> shards;
+    ShardLogic& logic;  ///< Of the first shard, which must not be restarted.
   };
   struct Controller {
     Controller(Rig& rig, size_t index);
@@ -43,7 +61,7 @@ class Rig : public testing::Test {
   /// Both ends of one connection.
   struct Call {
     UniqueFd client;
-    Connection server;
+    Accepted server;
   };
 
   Rig();
@@ -51,6 +69,7 @@ class Rig : public testing::Test {
   /// Each replaces the node if it is running.
   void start_site(size_t index);
   void start_gateway(size_t index);
+  void restart_shard(size_t gateway, size_t index);
   void kill_site(size_t index);
   void kill_gateway(size_t index);
   /// A node that is cut off runs on. A paused one does not, and its letters wait.
@@ -62,19 +81,33 @@ class Rig : public testing::Test {
   void advance(Duration span);
   /// Settles until the condition holds, giving the kernels' own timers up to half a minute.
   [[nodiscard]] bool eventually(const std::function<bool()>& condition);
+  /// The same, while virtual time runs about as fast as the kernels' clocks.
+  [[nodiscard]] bool in_real_time(const std::function<bool()>& condition);
 
   /// Connects, and sends nothing.
   UniqueFd dial(std::uint16_t port = 0);
   /// Connects, and has one exchange with the gateway.
   Call call(size_t gateway = 0, std::uint16_t port = 0);
+  /// Closes without a packet, as a NAT forgets.
+  static void vanish(UniqueFd& client);
+  /// Leaves the flow at gateway 0 open, and connects from the same port to gateway 1.
+  Call replace_elsewhere(Call& old);
   /// Whether `text`, written to one socket, comes out of the other unchanged.
-  [[nodiscard]] bool carries(const UniqueFd& from, const UniqueFd& to, const std::string& text);
+  [[nodiscard]] bool carries(AnySocket from, AnySocket to, const std::string& text);
   [[nodiscard]] bool converses(const Call& call);
-  static void say(const UniqueFd& socket, std::string_view text);
-  static bool was_reset(const UniqueFd& socket);
+  /// An ICMP error comes out as a segment with nothing in it.
+  static packet::TcpPacket segment_of(ByteView ip) {
+    return packet::parse_tcp(ip).value_or(packet::TcpPacket());
+  }
+  static void say(AnySocket socket, std::string_view text);
+  static bool was_reset(AnySocket socket) { return socket.was_reset(); }
   void inject(size_t site, ByteView ip);
 
+  TcpKind tcp_kind = TcpKind::hybrid;
+  double idle_share = 1;
+  size_t max_sockets = 10'000;
   config::MeshConfig config;
+  std::uint8_t shard_count = 1;  ///< For gateways that start from now on.
   Instant now = Instant(1h);
   NetworkNamespace outside = NetworkNamespace::create();
   std::array<TempDirectory, kCount> disks;
@@ -93,6 +126,9 @@ class Rig : public testing::Test {
   std::vector<Bytes> to_clients;
 
  private:
+  std::vector<std::unique_ptr<Shard>> start_shards(Gateway& gateway);
+  void deliver(const PaperMesh::Letter& letter, Site& site);
+  void deliver(const PaperMesh::Letter& letter, Gateway& gateway);
   void join(PaperMesh& mesh);
   void begin_session(PaperMesh& mesh, const mesh::Peer& peer);
   void update_reachability();
@@ -105,5 +141,17 @@ class Rig : public testing::Test {
   mesh::RunId last_run_;
   std::uint64_t ticks_ = 0;
 };
+
+/// Runs each test twice. Instantiate it with kEitherTcp.
+class RigOnEitherTcp : public Rig, public testing::WithParamInterface<TcpKind> {
+ protected:
+  RigOnEitherTcp() { tcp_kind = GetParam(); }
+};
+
+inline const auto kEitherTcp = testing::Values(TcpKind::hybrid, TcpKind::kernel);
+
+inline std::ostream& operator<<(std::ostream& out, TcpKind kind) {
+  return out << (kind == TcpKind::kernel ? "kernel" : "hybrid");
+}
 
 }  // namespace seawall::flows

@@ -14,7 +14,7 @@ using packet::TcpPacket;
 
 constexpr int kLosses = 10;
 
-class Stalls : public Rig {
+class Stalls : public RigOnEitherTcp {
  protected:
   /// Loses a client's next kLosses segments with data, and takes all else to `site`.
   void lose_requests(size_t site) {
@@ -23,14 +23,21 @@ class Stalls : public Rig {
     };
   }
 
-  /// Virtual time runs about as fast as the kernels' clocks meanwhile.
-  bool comes_out_of(const std::function<int()>& socket) {
-    const Instant began = Clock::now();
-    return eventually([&, virtually_began = now] {
-      if (now - virtually_began < Clock::now() - began) advance(SiteLogic::kTickPeriod);
+  bool comes_out_of(const std::function<std::optional<AnySocket>()>& socket) {
+    return in_real_time([&] {
       char byte = 0;
-      return ::read(socket(), &byte, 1) == 1;
+      return socket() && socket()->read({&byte, 1}) == 1;
     });
+  }
+
+  /// Loses everything, until the unanswered probes of the connections returned show that the link is full.
+  std::vector<Call> fill_the_link() {
+    std::vector<Call> unheard(8);
+    std::ranges::generate(unheard, [this] { return call(); });
+    route = [](const auto&) { return std::nullopt; };
+    gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
+    advance(8s);
+    return unheard;
   }
 
   static tcp_info info_of(const UniqueFd& socket) {
@@ -48,15 +55,17 @@ class Stalls : public Rig {
   const StallWatch::Counts& counts() { return gateways[0]->logic.connections().stalls().counts(); }
 };
 
-TEST_F(Stalls, EndForARequestThatWentToADeadSite) {
+INSTANTIATE_TEST_SUITE_P(On, Stalls, kEitherTcp);
+
+TEST_P(Stalls, EndForARequestThatWentToADeadSite) {
   const Call made = call();
   kill_site(0);
   lose_requests(1);
   say(made.client, "pay");
-  EXPECT_TRUE(comes_out_of([&] { return made.server.socket.get(); }));
+  EXPECT_TRUE(comes_out_of([&] { return AnySocket(made.server.socket); }));
 }
 
-TEST_F(Stalls, EndForAnIdleConnectionOnceOthersShowThatItsLinkIsFull) {
+TEST_P(Stalls, EndForAnIdleConnectionOnceOthersShowThatItsLinkIsFull) {
   const Call idle = call();
   const Call busy = call();
   lose_requests(0);
@@ -66,10 +75,10 @@ TEST_F(Stalls, EndForAnIdleConnectionOnceOthersShowThatItsLinkIsFull) {
   };
   say(busy.server.socket, "answer");
   say(idle.client, "pay");
-  EXPECT_TRUE(comes_out_of([&] { return idle.server.socket.get(); }));
+  EXPECT_TRUE(comes_out_of([&] { return AnySocket(idle.server.socket); }));
 }
 
-TEST_F(Stalls, AreLookedForOnQuietWaysTooWhileAnotherIsTroubled) {
+TEST_P(Stalls, AreLookedForOnQuietWaysTooWhileAnotherIsTroubled) {
   const Call made = call();
   advance(10min);
   const std::uint64_t before = counts().probes;
@@ -78,15 +87,52 @@ TEST_F(Stalls, AreLookedForOnQuietWaysTooWhileAnotherIsTroubled) {
   EXPECT_GT(counts().probes, before);
 }
 
-TEST_F(Stalls, EndForAFirstRequestThatFollowsABareHandshake) {
+TEST_P(Stalls, EndForAFirstRequestThatFollowsABareHandshake) {
   lose_requests(0);
   const UniqueFd client = dial();
   say(client, "pay");
   auto& accepted = gateways[0]->accepted;
-  EXPECT_TRUE(comes_out_of([&] { return accepted.empty() ? -1 : accepted[0].socket.get(); }));
+  EXPECT_TRUE(comes_out_of(
+      [&] { return accepted.empty() ? std::nullopt : std::optional<AnySocket>(accepted[0].socket); }));
 }
 
-TEST_F(Stalls, EndForAFirstRequestThatAPausedGatewayDropped) {
+TEST_P(Stalls, EndForAFirstRequestThoughNoProbeIsAnswered) {
+  kill_site(2);  // in peace it would not be nudged so soon
+  const UniqueFd client = dial();
+  route = [left = 6](const TcpPacket& segment) mutable {
+    return segment.payload.empty() || left-- > 0 ? std::nullopt : std::optional<size_t>(0);
+  };
+  say(client, "pay");
+  auto& accepted = gateways[0]->accepted;
+  EXPECT_TRUE(comes_out_of(
+      [&] { return accepted.empty() ? std::nullopt : std::optional<AnySocket>(accepted[0].socket); }));
+}
+
+TEST_P(Stalls, LeaveNoErrorForAnUnheardClientThatIsSlowToCheckItsConnect) {
+  kill_site(2);
+  const UniqueFd client = dial();
+  route = [](const auto&) { return std::nullopt; };
+  advance(2s);
+  ASSERT_FALSE(std::ranges::all_of(to_clients, [](const Bytes& ip) {
+    return packet::parse_tcp(ip).has_value();
+  })) << "it should have been nudged";
+  int error = -1;
+  socklen_t size = sizeof error;
+  ASSERT_EQ(::getsockopt(client.get(), SOL_SOCKET, SO_ERROR, &error, &size), 0);
+  EXPECT_EQ(error, 0);
+}
+
+TEST_P(Stalls, DrawNoNudgeInPeaceWhileTcpHasItsFirstTries) {
+  const Call idle = call();
+  const Call answered = call();
+  const UniqueFd silent = dial();
+  route = [](const auto&) { return std::nullopt; };
+  say(answered.server.socket, "answer");
+  advance(2500ms);
+  EXPECT_TRUE(std::ranges::all_of(to_clients, [](ByteView ip) { return packet::parse_tcp(ip).has_value(); }));
+}
+
+TEST_P(Stalls, EndForAFirstRequestThatAPausedGatewayDropped) {
   for (const auto& controller : controllers) cut_off(controller->mesh.self(), true);
   kill_gateway(2);  // so no quorum declares a death
   pause_gateway(0, true);
@@ -97,28 +143,26 @@ TEST_F(Stalls, EndForAFirstRequestThatAPausedGatewayDropped) {
   pause_gateway(0, false);
   settle();
   auto& accepted = gateways[0]->accepted;
-  EXPECT_TRUE(comes_out_of([&] { return accepted.empty() ? -1 : accepted[0].socket.get(); }));
+  EXPECT_TRUE(comes_out_of(
+      [&] { return accepted.empty() ? std::nullopt : std::optional<AnySocket>(accepted[0].socket); }));
 }
 
-TEST_F(Stalls, EndForAnAnswerOnKernelsThatCannotCapTheirBackoff) {
+TEST_P(Stalls, EndForAnAnswerOnKernelsThatCannotCapTheirBackoff) {
   constexpr int kRtoMaxMs = 44;  // TCP_RTO_MAX_MS, from Linux 6.15
   const int usual_ms = 120'000;
   const Call made = call();
-  ::setsockopt(made.server.socket.get(), IPPROTO_TCP, kRtoMaxMs, &usual_ms, sizeof usual_ms);
+  ::setsockopt(made.server.socket.kernel_socket(), IPPROTO_TCP, kRtoMaxMs, &usual_ms, sizeof usual_ms);
   delivers = [left = kLosses](ByteView ip) mutable {
     const auto segment = packet::parse_tcp(ip);
     return !segment || segment->payload.size() <= 1 || left-- <= 0;  // a probe has one byte
   };
   say(made.server.socket, "answer");
-  EXPECT_TRUE(comes_out_of([&] { return made.client.get(); }));
+  EXPECT_TRUE(comes_out_of([&] { return AnySocket(made.client); }));
 }
 
-TEST_F(Stalls, LeaveNoDoubledTimerBehindAFirstSegmentThatCameLate) {
+TEST_P(Stalls, LeaveNoDoubledTimerBehindAFirstSegmentThatCameLate) {
   outside.set("ipv4/tcp_timestamps", "0");
-  const Call unheard = call();
-  route = [](const auto&) { return std::nullopt; };
-  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
-  advance(10s);  // its unanswered probes show that the link is full
+  const auto unheard = fill_the_link();
   route = [left = 3](const TcpPacket& segment) mutable {
     const bool passes = segment.flags == packet::kSyn || (!segment.payload.empty() && left-- <= 0);
     return passes ? std::optional<size_t>(0) : std::nullopt;
@@ -130,7 +174,7 @@ TEST_F(Stalls, LeaveNoDoubledTimerBehindAFirstSegmentThatCameLate) {
   EXPECT_EQ(info.tcpi_backoff, 0);
 }
 
-TEST_F(Stalls, LeaveNoDoubledTimerBehindASegmentThatWasMissed) {
+TEST_P(Stalls, LeaveNoDoubledTimerBehindASegmentThatWasMissed) {
   outside.set("ipv4/tcp_timestamps", "0");
   const Call made = call();
   bool is_full = true;
@@ -146,24 +190,24 @@ TEST_F(Stalls, LeaveNoDoubledTimerBehindASegmentThatWasMissed) {
   EXPECT_EQ(once_acknowledged(made.client).tcpi_backoff, 0);
 }
 
-TEST_F(Stalls, OfOthersLeaveNoErrorForAClientThatIsSlowToCheckItsConnect) {
-  const Call unheard = call();
-  route = [port = unheard.server.caller.client.port](const TcpPacket& segment) {
-    return segment.source_port == port ? std::nullopt : std::optional<size_t>(0);
+TEST_P(Stalls, OfOthersLeaveNoErrorForAClientThatIsSlowToCheckItsConnect) {
+  const auto unheard = fill_the_link();
+  route = [port = std::uint16_t()](const TcpPacket& segment) mutable {
+    if (segment.flags == packet::kSyn) port = segment.source_port;
+    return segment.source_port == port ? std::optional<size_t>(0) : std::nullopt;
   };
-  gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
-  advance(8s);  // its unanswered probes show that the link is full
   const UniqueFd client = dial();
-  advance(10s);
   int error = -1;
   socklen_t size = sizeof error;
-  ASSERT_EQ(::getsockopt(client.get(), SOL_SOCKET, SO_ERROR, &error, &size), 0);
-  EXPECT_EQ(error, 0);
-  EXPECT_TRUE(
-      std::ranges::all_of(to_clients, [](const Bytes& ip) { return packet::parse_tcp(ip).has_value(); }));
+  for (int check = 0; check < 200; ++check) {
+    advance(SiteLogic::kTickPeriod);
+    ASSERT_EQ(::getsockopt(client.get(), SOL_SOCKET, SO_ERROR, &error, &size), 0);
+    ASSERT_EQ(error, 0);
+  }
+  EXPECT_GT(counts().nudges, 0);
 }
 
-TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {
+TEST_P(Stalls, CostAnIdleConnectionNothingInPeace) {
   const Call made = call();
   advance(1min);
   const std::uint64_t before = counts().probes;
@@ -179,7 +223,7 @@ TEST_F(Stalls, CostAnIdleConnectionNothingInPeace) {
   EXPECT_TRUE(converses(made));
 }
 
-TEST_F(Stalls, AreNotProbedForWhileTheGatewayIsBehindWithItsPackets) {
+TEST_P(Stalls, AreNotProbedForWhileTheGatewayIsBehindWithItsPackets) {
   const Call idle = call();
   const Call answered = call();
   route = [](const auto&) { return std::nullopt; };
@@ -187,30 +231,39 @@ TEST_F(Stalls, AreNotProbedForWhileTheGatewayIsBehindWithItsPackets) {
   const std::uint64_t before = counts().probes;
   gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self());
   say(answered.server.socket, "answer");
-  ASSERT_TRUE(eventually([&] { return info_of(answered.server.socket).tcpi_total_retrans > 0; }));
+  ASSERT_TRUE(in_real_time([&] {
+    return std::ranges::count(to_clients, 6, [](ByteView ip) { return segment_of(ip).payload.size(); }) > 1;
+  }));
   advance(5s);
   EXPECT_EQ(counts().probes, before);
 
   gateways[0]->mesh.lag = {};
   advance(1s);
-  EXPECT_GT(counts().probes, before + 1s / StallWatch::kVisitPeriod);  // more than one flow's
+  for (const Call* made : {&idle, &answered}) {
+    const auto probes_it = [&](ByteView ip) {
+      const TcpPacket segment = segment_of(ip);
+      return segment.payload.size() == 1 && segment.destination_port == made->server.caller.client.port;
+    };
+    EXPECT_TRUE(std::ranges::any_of(to_clients, probes_it));
+  }
 }
 
-TEST_F(Stalls, AreGivenUpWhenTheClientHasVanished) {
+TEST_P(Stalls, AreGivenUpWhenTheClientHasVanished) {
   const Call made = call();
   kill_site(0);
   route = [](const auto&) { return std::nullopt; };
   advance(3min);
-  const std::uint64_t probes = counts().probes;
+  const auto packets = [this] { return counts().probes + counts().nudges; };
+  const std::uint64_t before = packets();
   advance(10min);
-  EXPECT_THAT(probes, testing::AllOf(testing::Gt(100), testing::Eq(counts().probes)));
+  EXPECT_THAT(before, testing::AllOf(testing::Gt(100), testing::Eq(packets())));
 }
 
-TEST_F(Stalls, DrawNudgesOnlyFromADeclaredService) {
+TEST_P(Stalls, DrawNudgesOnlyFromADeclaredService) {
   const packet::Flow declared = {1, config.services[0].endpoint.address.v4(), 2, 443};
   const packet::Flow inside = {1, 0x0a000001, 2, 443};
   for (const packet::Flow& flow : {inside, declared}) {
-    send_frame(gateways[0]->mesh, sites[0]->mesh.self(),
+    send_frame(gateways[0]->mesh, {sites[0]->mesh.self(), mesh::packet_lane(0)},
                {Frame::Kind::nudge, 0, segment_from_client(flow, packet::kAck, 7)});
   }
   settle();

@@ -2,7 +2,6 @@
 // Virtual time runs far ahead of the kernels' clocks here, as if the client's timer were stretched to
 // minutes.
 #include <gmock/gmock.h>
-#include <sys/socket.h>
 
 #include "flows/segments.hpp"
 #include "tests/flows/rig.hpp"
@@ -18,7 +17,7 @@ bool has_data(ByteView ip) {
   return segment && segment->payload.size() > 1;  // a probe has one byte
 }
 
-class Standstills : public Rig {
+class Standstills : public RigOnEitherTcp {
  protected:
   void lose_all() {
     route = [](const auto&) { return std::nullopt; };
@@ -41,10 +40,19 @@ class Standstills : public Rig {
     say(client, "second");
     settle();
   }
+  /// A probe draws one in the end.
+  void await_packet_at(size_t site) {
+    const auto forwarded = [&] { return sites[site]->logic.counts().forwarded; };
+    const Instant limit = now + 3 * StallWatch::kProbePeriod + 1s;
+    for (const auto before = forwarded(); forwarded() == before && now < limit;)
+      advance(SiteLogic::kTickPeriod);
+  }
   void suspect_the_site() { gateways[0]->logic.connections().stalls().suspect(sites[0]->mesh.self()); }
 };
 
-TEST_F(Standstills, EndAtTheDeadlineForAClientThatSitsOnHalfARequest) {
+INSTANTIATE_TEST_SUITE_P(On, Standstills, kEitherTcp);
+
+TEST_P(Standstills, EndAtTheDeadlineForAClientThatSitsOnHalfARequest) {
   const Call made = call();
   leave_gap(made.client);
   advance(kStallPatience - 100ms);
@@ -56,33 +64,36 @@ TEST_F(Standstills, EndAtTheDeadlineForAClientThatSitsOnHalfARequest) {
   EXPECT_EQ(sites[0]->logic.directory().size(), 0);
 }
 
-TEST_F(Standstills, AreBorneForAsLongAsAPlanAndARouteChangeTake) {
+TEST_P(Standstills, AreBorneForAsLongAsAPlanAndARouteChangeTake) {
   const Call made = call();
   leave_gap(made.client);
   advance(15s + 30s);
   ASSERT_FALSE(was_reset(made.client));
   route = [](const auto&) { return 1; };
-  std::string received(11, '\0');
-  EXPECT_TRUE(eventually(
-      [&] { return ::recv(made.server.socket.get(), received.data(), received.size(), MSG_PEEK) == 11; }));
+  std::string received;
+  EXPECT_TRUE(eventually([&] {
+    for (char byte = 0; made.server.socket.read({&byte, 1}) == 1;) received += byte;
+    return received.size() >= 11;
+  }));
   EXPECT_EQ(received, "firstsecond");
 }
 
-TEST_F(Standstills, AreTimedFromThePacketThatShowsThem) {
+TEST_P(Standstills, AreTimedFromThePacketThatShowsThem) {
   const Call made = call();
   lose_all();
   say(made.client, "pay");
   suspect_the_site();
   advance(30s);
   lose_data();
+  await_packet_at(0);
   advance(kStallPatience - 100ms);
   EXPECT_FALSE(was_reset(made.client));
-  advance(1s);
+  advance(600ms);
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Standstills, EndInTimeHoweverManyThereAre) {
-  config.gateway.max_connections = 40;  // which leaves too few nudges for all
+TEST_P(Standstills, EndInTimeHoweverManyThereAre) {
+  idle_share = 0.02;  // a budget of 20 packets a second
   std::vector<Call> calls(40);
   std::ranges::generate(calls, [this] { return call(); });
   for (const Call& made : calls) leave_gap(made.client);
@@ -91,7 +102,7 @@ TEST_F(Standstills, EndInTimeHoweverManyThereAre) {
   EXPECT_LT(gateways[0]->logic.connections().stalls().counts().nudges, (kStallPatience / 1s + 2) * 40);
 }
 
-TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
+TEST_P(Standstills, AreNotTimedWhileTheirSiteIsDead) {
   const Call made = call();
   leave_gap(made.client);
   kill_site(0);
@@ -100,13 +111,14 @@ TEST_F(Standstills, AreNotTimedWhileTheirSiteIsDead) {
   route = [](const TcpPacket& segment) {
     return segment.payload.empty() ? std::optional<size_t>(1) : std::nullopt;
   };
+  await_packet_at(1);
   advance(kStallPatience - 100ms);
   EXPECT_FALSE(was_reset(made.client));
-  advance(1s);
+  advance(600ms);
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Standstills, AreNotTimedWhileTheirGatewayIsPaused) {
+TEST_P(Standstills, AreNotTimedWhileTheirGatewayIsPaused) {
   const Call made = call();
   leave_gap(made.client);
   advance(kStallPatience - 1100ms);
@@ -119,7 +131,7 @@ TEST_F(Standstills, AreNotTimedWhileTheirGatewayIsPaused) {
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Standstills, EndThoughTheWayInIsFullAndTheFirstResetsAreLost) {
+TEST_P(Standstills, EndThoughTheWayInIsFullAndTheFirstResetsAreLost) {
   const Call made = call();
   advance(10min);
   leave_gap(made.client);
@@ -135,7 +147,7 @@ TEST_F(Standstills, EndThoughTheWayInIsFullAndTheFirstResetsAreLost) {
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Standstills, EndIfTheAnswerNeverReachesAClientThatIsHeard) {
+TEST_P(Standstills, EndIfTheAnswerNeverReachesAClientThatIsHeard) {
   const Call made = call();
   delivers = std::not_fn(has_data);
   say(made.server.socket, "answer");
@@ -146,7 +158,7 @@ TEST_F(Standstills, EndIfTheAnswerNeverReachesAClientThatIsHeard) {
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Standstills, EndIfNothingFollowsTheHandshake) {
+TEST_P(Standstills, EndIfNothingFollowsTheHandshake) {
   const UniqueFd client = dial();
   lose_all();
   say(client, "hello");
@@ -159,7 +171,7 @@ TEST_F(Standstills, EndIfNothingFollowsTheHandshake) {
   EXPECT_TRUE(was_reset(client));
 }
 
-TEST_F(Standstills, AreTimedFromTheHandshakeThoughAProbeIsAnsweredLater) {
+TEST_P(Standstills, AreTimedFromTheHandshakeThoughAProbeIsAnsweredLater) {
   const UniqueFd client = dial();
   lose_all();
   say(client, "hello");
@@ -172,7 +184,7 @@ TEST_F(Standstills, AreTimedFromTheHandshakeThoughAProbeIsAnsweredLater) {
   EXPECT_TRUE(was_reset(client));
 }
 
-TEST_F(Standstills, AreNotInferredFromLostAcknowledgements) {
+TEST_P(Standstills, AreNotInferredFromLostAcknowledgements) {
   const Call made = call();
   lose_all();
   ASSERT_TRUE(carries(made.server.socket, made.client, "answer"));
@@ -183,7 +195,7 @@ TEST_F(Standstills, AreNotInferredFromLostAcknowledgements) {
   EXPECT_TRUE(converses(made));
 }
 
-TEST_F(Standstills, AreNotInferredFromAForgedSegment) {
+TEST_P(Standstills, AreNotInferredFromAForgedSegment) {
   const Call made = call();
   advance(1min);
   const Bytes last = from_clients.back();
@@ -195,6 +207,17 @@ TEST_F(Standstills, AreNotInferredFromAForgedSegment) {
   advance(2min);
   EXPECT_GT(gateways[0]->logic.connections().stalls().counts().probes, 0) << "the forgery must have fitted";
   EXPECT_TRUE(converses(made));
+}
+
+TEST_P(Standstills, ThatSitesEndedDuringAPauseAreFoundWhenTheGatewayWakes) {
+  std::vector<Call> calls(20);
+  std::ranges::generate(calls, [this] { return call(); });
+  pause_gateway(0, true);
+  advance(40s);
+  for (const Call& made : calls) ASSERT_TRUE(was_reset(made.client));
+  pause_gateway(0, false);
+  advance(2500ms);
+  for (const Call& made : calls) EXPECT_TRUE(was_reset(made.server.socket));
 }
 
 TEST(Stall, IsNoneWhileTheReceiverHasNoRoom) {

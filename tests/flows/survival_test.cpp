@@ -7,18 +7,21 @@
 namespace seawall::flows {
 namespace {
 
-using Connections = Rig;
+using Connections = RigOnEitherTcp;
 
-TEST_F(Connections, MoveToASiteThatHasNeverSeenThem) {
+INSTANTIATE_TEST_SUITE_P(On, Connections, kEitherTcp);
+
+TEST_P(Connections, MoveToASiteThatHasNeverSeenThem) {
   const Call made = call();
   advance(20min);
   route = [](const auto&) { return 2; };
   EXPECT_TRUE(converses(made));
   EXPECT_GT(sites[2]->logic.counts().replies, 0);
+  advance(SiteLogic::kTickPeriod);
   EXPECT_EQ(sites[2]->arrivals.size(), 1);
 }
 
-TEST_F(Connections, SurviveWhenEveryPacketTakesAnotherSite) {
+TEST_P(Connections, SurviveWhenEveryPacketTakesAnotherSite) {
   size_t turn = 0;
   route = [&](const auto&) { return ++turn % 2; };
   const Call made = call();
@@ -26,21 +29,21 @@ TEST_F(Connections, SurviveWhenEveryPacketTakesAnotherSite) {
   EXPECT_TRUE(converses(made));
 }
 
-TEST_F(Connections, WorkAtTheirFirstSiteBeforeTheDirectoryArrives) {
+TEST_P(Connections, WorkAtTheirFirstSiteBeforeTheDirectoryArrives) {
   delays = [](const auto& letter) { return letter.topic == mesh::Topic::directory; };
   const Call made = call();
   EXPECT_TRUE(converses(made));
   EXPECT_THAT(sites[1]->edge.flows, testing::IsEmpty());
 }
 
-TEST_F(Connections, GetTheirAnswerThroughAnotherSiteWhenTheirsDies) {
+TEST_P(Connections, GetTheirAnswerThroughAnotherSiteWhenTheirsDies) {
   const Call made = call();
   kill_site(0);
   EXPECT_TRUE(carries(made.server.socket, made.client, "answer"));
   EXPECT_GT(sites[1]->logic.counts().replies, 0) << "the nearest site stands in";
 }
 
-TEST_F(Connections, GetTheirAnswerThroughAnotherSiteWhenTheWayToTheirsIsCongested) {
+TEST_P(Connections, GetTheirAnswerThroughAnotherSiteWhenTheWayToTheirsIsCongested) {
   const Call made = call();
   gateways[0]->mesh.sessions[sites[0]->mesh.self()].loss = 0.5;
   gateways[0]->mesh.sessions[sites[1]->mesh.self()].loss = 0.3;
@@ -48,7 +51,7 @@ TEST_F(Connections, GetTheirAnswerThroughAnotherSiteWhenTheWayToTheirsIsCongeste
   EXPECT_GT(sites[2]->logic.counts().replies, 0);
 }
 
-TEST_F(Connections, KeepTheirPeerAtASiteWithoutTransitWhileOtherSitesLoseMore) {
+TEST_P(Connections, KeepTheirPeerAtASiteWithoutTransitWhileOtherSitesLoseMore) {
   const Call made = call();
   sites[0]->edge.without_way_out = {kAnyLink};
   advance(1s);
@@ -58,7 +61,7 @@ TEST_F(Connections, KeepTheirPeerAtASiteWithoutTransitWhileOtherSitesLoseMore) {
   EXPECT_EQ(sites[1]->logic.counts().replies + sites[2]->logic.counts().replies, 0);
 }
 
-TEST_F(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
+TEST_P(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
   const Call made = call();
   delays = [&](const auto& letter) { return letter.from.id == gateways[0]->mesh.self() && letter.reliable; };
   start_site(0);
@@ -70,28 +73,35 @@ TEST_F(Connections, AreKnownToARestartedSiteBeforeItIsCaughtUp) {
   EXPECT_TRUE(converses(made));
 }
 
-class FloodedWayIn : public Rig, public testing::WithParamInterface<const char*> {};
+/// The client's tcp_timestamps, and whether the kernel has the connection from the start.
+class FloodedWayIn : public Rig, public testing::WithParamInterface<std::tuple<const char*, bool>> {};
 
 // A flood loses a client's acknowledgements, but nothing on the way to it.
 TEST_P(FloodedWayIn, DoesNotSlowTheAnswersThatGoTheOtherWay) {
-  outside.set("ipv4/tcp_timestamps", GetParam());
+  const auto [timestamps, is_in_kernel] = GetParam();
+  outside.set("ipv4/tcp_timestamps", timestamps);
   const Call made = call();
+  if (is_in_kernel) ASSERT_GE(made.server.socket.kernel_socket(), 0);
   bool passes_requests = false;
   route = [&](const packet::TcpPacket& segment) {
     return passes_requests && !segment.payload.empty() ? std::optional<size_t>(0) : std::nullopt;
   };
   to_clients.clear();
   ASSERT_TRUE(carries(made.server.socket, made.client, "answer"));
-  ASSERT_TRUE(eventually([&] { return to_clients.size() >= 4; })) << "the gateway's timer has run out";
+  if (!is_in_kernel) advance(2s);
+  const auto is_answer = [](const Bytes& ip) { return segment_of(ip).payload.size() > 1; };
+  ASSERT_TRUE(eventually([&] { return std::ranges::count_if(to_clients, is_answer) >= 4; }))
+      << "the gateway's timer has run out";
 
   passes_requests = true;
   ASSERT_TRUE(carries(made.client, made.server.socket, "request"));
   EXPECT_TRUE(carries(made.server.socket, made.client, std::string(30'000, 'x')));
 }
 
-INSTANTIATE_TEST_SUITE_P(Timestamps, FloodedWayIn, testing::Values("0", "1"));
+INSTANTIATE_TEST_SUITE_P(Timestamps, FloodedWayIn,
+                         testing::Combine(testing::Values("0", "1"), testing::Bool()));
 
-TEST_F(Connections, FindTheMtuOfASmallPathThroughAnySite) {
+TEST_P(Connections, FindTheMtuOfASmallPathThroughAnySite) {
   constexpr size_t kPathMtu = 1280;
   const Call made = call();
   delivers = [&](ByteView ip) {
@@ -104,7 +114,7 @@ TEST_F(Connections, FindTheMtuOfASmallPathThroughAnySite) {
   EXPECT_THAT(to_clients, testing::Contains(testing::SizeIs(kPathMtu)));
 }
 
-TEST_F(Connections, ShrugOffForgedPacketsOnTheirOwnPorts) {
+TEST_P(Connections, ShrugOffForgedPacketsOnTheirOwnPorts) {
   const Call made = call();
   packet::TcpPacket forged = *packet::parse_tcp(from_clients.back());
   to_clients.clear();
@@ -119,7 +129,7 @@ TEST_F(Connections, ShrugOffForgedPacketsOnTheirOwnPorts) {
   EXPECT_TRUE(converses(made));
 }
 
-TEST_F(Connections, OfARestartedGatewayAreResetWithoutSendingAnything) {
+TEST_P(Connections, OfARestartedGatewayAreResetWithoutSendingAnything) {
   const Call made = call();
   advance(1min);
   start_gateway(0);
@@ -128,7 +138,7 @@ TEST_F(Connections, OfARestartedGatewayAreResetWithoutSendingAnything) {
   EXPECT_TRUE(converses(call()));
 }
 
-TEST_F(Connections, OfARestartedGatewayAreResetThoughTheirLastAcknowledgementsWereLost) {
+TEST_P(Connections, OfARestartedGatewayAreResetThoughTheirLastAcknowledgementsWereLost) {
   const Call made = call();
   route = [](const auto&) { return std::nullopt; };
   ASSERT_TRUE(carries(made.server.socket, made.client, std::string(5000, 'x')));
@@ -154,15 +164,15 @@ TEST(RecentFlows, KnowWhereTheRepliesOfTheLatestConnectionEnd) {
   EXPECT_EQ(end_after(999'001, packet::kAck, data), 999'101) << "a new connection on the same ports";
 }
 
-TEST_F(Connections, OfARetiredGatewayAreResetAtOnce) {
+TEST_P(Connections, OfARetiredGatewayAreResetAtOnce) {
   const Call made = call();
-  gateways[0]->logic.publisher().retire(now);
+  gateways[0]->supervisor.publisher().retire(now);
   advance(200ms);
   EXPECT_TRUE(was_reset(made.client));
   EXPECT_TRUE(converses(call(1)));
 }
 
-TEST_F(Connections, WhoseHandshakeStraddlesARestartAreReset) {
+TEST_P(Connections, WhoseHandshakeStraddlesARestartAreReset) {
   route = [](const auto& segment) {
     return segment.flags == packet::kSyn ? std::optional<size_t>(0) : std::nullopt;
   };
@@ -175,7 +185,7 @@ TEST_F(Connections, WhoseHandshakeStraddlesARestartAreReset) {
   EXPECT_THAT(gateways[0]->accepted, testing::IsEmpty());
 }
 
-TEST_F(Connections, AreNotAcknowledgedBeforeTheyArePublished) {
+TEST_P(Connections, AreNotAcknowledgedBeforeTheyArePublished) {
   const UniqueFd client = dial();
   route = [](const auto&) { return std::nullopt; };
   say(client, "pay");
@@ -188,12 +198,20 @@ TEST_F(Connections, AreNotAcknowledgedBeforeTheyArePublished) {
   say(gateways[0]->accepted.at(0).socket, "paid");
   connections.pump(now);
   EXPECT_THAT(post.letters, testing::IsEmpty());
-  connections.publish();
+  gateways[0]->logic.report();
+  const auto only_letter = [&] { return std::exchange(post.letters, {}).at(0); };
+  const PaperMesh::Letter report = only_letter();
+  ASSERT_TRUE(gateways[0]->supervisor.shards().handle_report(report.from, report.payload));
+  EXPECT_THAT(post.letters, testing::IsEmpty());
+  gateways[0]->supervisor.shards().publish();
   EXPECT_EQ(post.letters.front().topic, mesh::Topic::directory);
-  EXPECT_EQ(post.letters.back().topic, mesh::Topic::tunnel);
+  const PaperMesh::Letter orders = post.letters.back();
+  post.letters.clear();
+  gateways[0]->logic.handle(orders.topic, orders.from, orders.payload, now);
+  EXPECT_EQ(only_letter().topic, mesh::Topic::tunnel);
 }
 
-TEST_F(Connections, AreResetLongAfterTheirGatewayDiedWithItsWordOnTheWay) {
+TEST_P(Connections, AreResetLongAfterTheirGatewayDiedWithItsWordOnTheWay) {
   delays = [](const auto& letter) { return letter.topic == mesh::Topic::directory; };
   const Call made = call();
   kill_gateway(0);
@@ -248,7 +266,7 @@ TEST_P(HalfOpen, IsResetThoughEverySiteRestartedToo) {
 
 INSTANTIATE_TEST_SUITE_P(AndEveryGateway, HalfOpen, testing::Bool());
 
-TEST_F(Connections, OfADeadGatewayAreResetByASiteThatMissedTheirOpening) {
+TEST_P(Connections, OfADeadGatewayAreResetByASiteThatMissedTheirOpening) {
   const NodeId gateway = gateways[0]->mesh.self();
   delays = [&](const auto& letter) {
     return letter.from.id == gateway && letter.to == sites[2]->mesh.self();
@@ -262,7 +280,7 @@ TEST_F(Connections, OfADeadGatewayAreResetByASiteThatMissedTheirOpening) {
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Connections, CostNoMoreWhenAGatewayKeepsCrashing) {
+TEST_P(Connections, CostNoMoreWhenAGatewayKeepsCrashing) {
   for (int crash = 0; crash < 12; ++crash) {
     start_gateway(0);
     advance(2s);
@@ -271,7 +289,7 @@ TEST_F(Connections, CostNoMoreWhenAGatewayKeepsCrashing) {
   EXPECT_TRUE(converses(call()));
 }
 
-TEST_F(Connections, OfADeadGatewayAreResetOnTheWordOfEitherQuorum) {
+TEST_P(Connections, OfADeadGatewayAreResetOnTheWordOfEitherQuorum) {
   const Call by_gateways = call();
   for (const auto& controller : controllers) cut_off(controller->mesh.self(), true);
   kill_gateway(0);
@@ -290,7 +308,7 @@ TEST_F(Connections, OfADeadGatewayAreResetOnTheWordOfEitherQuorum) {
   EXPECT_TRUE(was_reset(by_controllers.client));
 }
 
-TEST_F(Connections, AreNotResetByASiteThatIsCutOff) {
+TEST_P(Connections, AreNotResetByASiteThatIsCutOff) {
   const Call made = call();
   cut_off(sites[0]->mesh.self(), true);
   advance(1min);
@@ -303,7 +321,7 @@ TEST_F(Connections, AreNotResetByASiteThatIsCutOff) {
   EXPECT_TRUE(converses(made));
 }
 
-TEST_F(Connections, SurviveAShortPauseOfTheirGateway) {
+TEST_P(Connections, SurviveAShortPauseOfTheirGateway) {
   const Call made = call();
   advance(1min);
   pause_gateway(0, true);
@@ -313,7 +331,7 @@ TEST_F(Connections, SurviveAShortPauseOfTheirGateway) {
   EXPECT_TRUE(converses(made));
 }
 
-TEST_F(Connections, ResetDuringAPauseDoNotRunWhenTheGatewayWakes) {
+TEST_P(Connections, ResetDuringAPauseDoNotRunWhenTheGatewayWakes) {
   const UniqueFd client = dial();
   pause_gateway(0, true);
   say(client, "pay");
@@ -325,7 +343,7 @@ TEST_F(Connections, ResetDuringAPauseDoNotRunWhenTheGatewayWakes) {
   EXPECT_TRUE(converses(call()));
 }
 
-TEST_F(Connections, OfADeadGatewayAreResetByASiteThatStartedLater) {
+TEST_P(Connections, OfADeadGatewayAreResetByASiteThatStartedLater) {
   const Call made = call();
   for (size_t i = 0; i < kCount; ++i) kill_site(i);
   kill_gateway(0);
@@ -337,7 +355,7 @@ TEST_F(Connections, OfADeadGatewayAreResetByASiteThatStartedLater) {
   EXPECT_TRUE(eventually([&] { return was_reset(made.client); }));
 }
 
-TEST_F(Connections, AreResetAfterEveryNodeHasRestartedTwice) {
+TEST_P(Connections, AreResetAfterEveryNodeHasRestartedTwice) {
   const Call made = call();
   for (size_t i = 0; i < kCount; ++i) kill_site(i);
   for (int round = 0; round < 2; ++round) {
@@ -351,7 +369,7 @@ TEST_F(Connections, AreResetAfterEveryNodeHasRestartedTwice) {
   EXPECT_THAT(sites[0]->edge.flows, testing::IsEmpty());
 }
 
-TEST_F(Connections, AreResetByARestartedSiteThoughOnlyAnotherSiteRemembersThem) {
+TEST_P(Connections, AreResetByARestartedSiteThoughOnlyAnotherSiteRemembersThem) {
   const Call made = call();
   kill_site(0);
   for (size_t i = 0; i < kCount; ++i) {
@@ -369,7 +387,7 @@ TEST_F(Connections, AreResetByARestartedSiteThoughOnlyAnotherSiteRemembersThem) 
   EXPECT_TRUE(was_reset(made.client));
 }
 
-TEST_F(Connections, DisplaceTheFlowsOfEndedRunsFromAFullTable) {
+TEST_P(Connections, DisplaceTheFlowsOfEndedRunsFromAFullTable) {
   sites[2]->edge.capacity = 1;
   const Call old = call();
   start_gateway(0);
@@ -380,7 +398,7 @@ TEST_F(Connections, DisplaceTheFlowsOfEndedRunsFromAFullTable) {
   EXPECT_TRUE(converses(fresh));
 }
 
-TEST_F(Connections, DisplaceTheFlowsOfALongDeadGatewayFromAFullTable) {
+TEST_P(Connections, DisplaceTheFlowsOfALongDeadGatewayFromAFullTable) {
   sites[2]->edge.capacity = 1;
   const Call old = call();
   kill_gateway(0);
@@ -441,7 +459,7 @@ TEST_F(TightTable, RefusesNobodyForTheFlowsOfAGatewayThatPausedOrHasJustWoken) {
   EXPECT_EQ(sites[0]->edge.doors->refused_share, 0);
 }
 
-TEST_F(Connections, LetNothingOutButTcpFromAService) {
+TEST_P(Connections, LetNothingOutButTcpFromAService) {
   const Call made = call();
   const packet::Flow flow = packet::parse_tcp(from_clients.back())->inbound_flow();
   const std::uint32_t inside = 0x0a000001;
@@ -457,7 +475,7 @@ TEST_F(Connections, LetNothingOutButTcpFromAService) {
 
   to_clients.clear();
   for (const Bytes& ip : packets)
-    send_frame(gateways[0]->mesh, sites[0]->mesh.self(), {Frame::Kind::reply, 0, ip});
+    send_frame(gateways[0]->mesh, {sites[0]->mesh.self(), mesh::packet_lane(0)}, {Frame::Kind::reply, 0, ip});
   settle();
   ASSERT_EQ(to_clients.size(), 1);
   EXPECT_EQ(packet::parse_ip(to_clients[0])->ip.ttl, 64);

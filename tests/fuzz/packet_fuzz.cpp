@@ -20,7 +20,7 @@ NativeFilter& example_filter() {
   static const bool ready = [] {
     Tables& tables = filter.tables();
     const config::MeshConfig mesh = example::mesh();
-    tables.configure(mesh, mesh.sites[0], example::kMaxPacketBytes);
+    tables.configure(mesh, mesh.sites[0].machines[0], example::kMaxPacketBytes);
     example::open(tables);
     tables.alive_until(Instant::max());
     const Prefix everyone = *Prefix::parse("0.0.0.0/0");

@@ -4,9 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include "flows/gateway/gateway_logic.hpp"
+#include "flows/shard/shard_logic.hpp"
 #include "flows/site/site_logic.hpp"
 #include "tests/flows/paper_edge.hpp"
 #include "tests/flows/paper_mesh.hpp"
+#include "tests/flows/server_socket.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -16,7 +18,7 @@ constexpr packet::Flow kFlow = {.client = 0xc6336407, .service = 0xcb007101, .se
 config::MeshConfig describe_mesh() {
   config::MeshConfig config;
   config.services = {{.name = "pay", .endpoint = {IpAddress::from_v4(kFlow.service), kFlow.service_port}}};
-  config.sites = {{{.id = {1}, .role = config::Role::site}}};
+  config.sites.emplace_back().machines = {{{.id = {1}, .role = config::Role::site}}};
   config.origins = {
       {.applications = {{"pay", {}}}, .gateways = {{{.id = {3}, .role = config::Role::gateway}}}}};
   return config;
@@ -30,33 +32,39 @@ class World {
     site_mesh_.sessions[gateway_mesh_.self()] = gateway_mesh_.as_peer();
     gateway_mesh_.sessions[site_mesh_.self()] = site_mesh_.as_peer();
     gateway_.set_room({1, 1}, now_);
+    gateway_.shards().handle_lane(shard_mesh_.as_peer());
   }
 
   void run(FuzzedDataProvider& input) {
     PaperEdge edge;
     SiteLogic site(site_mesh_, config_, edge, [](const Arrival&) {}, now_);
+    forwarder_ = &site.add_forwarder(thread_mesh_, [](ByteView, Link) {});
     site.handle_session(gateway_mesh_.as_peer(), now_);
     gateway_.handle_session(site_mesh_.as_peer(), now_);
     for (deliver(site); input.remaining_bytes() > 0; deliver(site)) {
       const auto topic =
           input.PickValueInArray({mesh::Topic::tunnel, mesh::Topic::directory, mesh::Topic::gateways});
       const std::string payload = input.ConsumeRandomLengthString(kMaxPacketBytes);
-      const int step = input.ConsumeIntegralInRange(0, 4);
-      if (step == 0) site.handle(topic, gateway_mesh_.as_peer(), as_bytes(payload), now_);
-      if (step == 1) gateway_.handle(topic, site_mesh_.as_peer(), as_bytes(payload), now_);
+      const int step = input.ConsumeIntegralInRange(0, 5);
+      if (step == 0) to_site(site, topic, gateway_mesh_.as_peer(), as_bytes(payload));
+      if (step == 1) to_gateway(topic, site_mesh_.as_peer(), as_bytes(payload));
+      if (step == 5) gateway_.shards().handle_report(shard_mesh_.as_peer(), as_bytes(payload));
       if (step == 2 || step == 3) {
         const Bytes ip =
             step == 2 ? Bytes(payload.begin(), payload.end()) : near_handshake(input, edge, payload);
-        if (const auto clean = edge.filter(ip)) site.handle_packet(*clean, now_);
+        if (const auto clean = edge.filter(ip)) forwarder_->handle_packet(*clean, now_);
       }
       if (step == 4) {
         now_ += 1s;
         site.tick(now_);
         gateway_.tick(now_);
-        gateway_.connections().tick(now_);
+        shard_.tick(now_);
       }
     }
-    for (const FlowId id : std::exchange(open_, {})) gateway_.connections().release(id, now_);
+    for (auto& [id, socket] : std::exchange(open_, {})) {
+      socket.close();
+      shard_.connections().release(id, now_);
+    }
     now_ += 1s;
     gateway_.tick(now_);
   }
@@ -78,27 +86,48 @@ class World {
                               .payload = as_bytes(payload)});
   }
 
+  void to_site(SiteLogic& site, mesh::Topic topic, const mesh::Peer& from, ByteView payload) {
+    topic == mesh::Topic::tunnel ? forwarder_->handle_frame(from, payload, now_)
+                                 : site.handle(topic, from, payload, now_);
+  }
+
+  void to_gateway(mesh::Topic topic, const mesh::Peer& from, ByteView payload) {
+    if (topic == mesh::Topic::directory) return gateway_.handle_directory(from, payload, now_);
+    if (from.lane == mesh::kMainLane) return shard_.handle(topic, from, payload, now_);
+    gateway_.shards().handle_report(from, payload);
+  }
+
   void deliver(SiteLogic& site) {
-    gateway_.connections().pump(now_);
+    shard_.connections().pump(now_);
     for (; !post_.letters.empty(); post_.letters.pop_front()) {
       const PaperMesh::Letter& letter = post_.letters.front();
-      if (letter.to == site_mesh_.self()) site.handle(letter.topic, letter.from, letter.payload, now_);
-      if (letter.to == gateway_mesh_.self()) gateway_.handle(letter.topic, letter.from, letter.payload, now_);
+      if (letter.to == site_mesh_.self()) to_site(site, letter.topic, letter.from, letter.payload);
+      if (letter.to == gateway_mesh_.self()) to_gateway(letter.topic, letter.from, letter.payload);
     }
   }
 
   Instant now_ = Instant(1h);
   config::MeshConfig config_ = describe_mesh();
   PaperMesh::Post post_;
-  PaperMesh site_mesh_{post_, config_.sites[0], {1}};
-  PaperMesh gateway_mesh_{post_, config_.origins[0].gateways[0], {2}};
-  std::vector<FlowId> open_;
-  GatewayLogic gateway_{gateway_mesh_,
-                        config_,
-                        {.admit = [](const Caller& caller) { return caller.client.port != 4; },
-                         .accept = [this](Connection connection) { open_.push_back(connection.id); }},
-                        {},
-                        now_};
+  PaperMesh site_mesh_{post_, config_.sites[0].machines[0], {1}, 1};
+  PaperMesh thread_mesh_{site_mesh_, mesh::packet_lane(0)};
+  Forwarder* forwarder_ = nullptr;
+  PaperMesh gateway_mesh_{post_, config_.origins[0].gateways[0], {2}, 1};
+  PaperMesh shard_mesh_{gateway_mesh_, mesh::packet_lane(0)};
+  std::vector<std::pair<FlowId, ServerSocket>> open_;
+  GatewayLogic gateway_{gateway_mesh_, config_, {}, now_};
+  ShardLogic shard_{
+      shard_mesh_,
+      config_,
+      gateway_.shards().spent_cookies(0),
+      1,
+      {.admit = [](const Caller& caller) { return caller.client.port != 4; },
+       .accept =
+           [this](Connection connection) {
+             std::ignore = open_.emplace_back(connection.id, ServerSocket(std::move(connection.tcp), now_))
+                               .second.write("hello");
+           }},
+      now_};
 };
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Admission with real workers, probes and applications. tests/admission has its logic, on virtual time.
+// Admission with real shards, probes and applications. tests/admission has its logic, on virtual time.
 #include "base/random.hpp"
 #include "tests/gateway/origins.hpp"
 #include "tests/support/open_bug.hpp"
@@ -98,12 +98,12 @@ TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterRequestsHaveTimedOut) {
   expect_cap_kept_on_waking();
 }
 
-TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterAWorkerHasDied) {
+TEST_F(FrozenApplication, GetsNoMoreThanTheCapAfterAShardHasDied) {
   pile_up();
-  for (const pid_t worker : gateways[0]->front.crew().pids()) kill(worker, SIGKILL);
-  ASSERT_TRUE(run_until(nodes, [&] {
-    return gateways[0]->front.crew().connections() == 0 && gateways[0]->front.crew().has_room();
-  }));
+  gateways[0]->signal_shards(SIGKILL);
+  const ipc::ShardPool& shards = gateways[0]->supervisor.shards();
+  ASSERT_TRUE(run_until(
+      nodes, [&] { return shards.deaths() == shards.size() && shards.ready_count() == shards.size(); }));
   expect_cap_kept_on_waking();
 }
 
@@ -137,7 +137,7 @@ class FrozenProcess : public FrozenApplication {
         peer.send(answer_text(200, "", keeps_alive ? "" : "Connection: close\r\n"));
       } while (keeps_alive);
     });
-    start_alone(cap);
+    start_alone(cap, "[gateway]\nmax_connections = 4000\n");  // its clients never hang up
     press_until([&] { return receipts() > 2 * cap; });
     frozen = true;
   }
@@ -183,10 +183,8 @@ TEST_F(Admission, FloodersThatIgnoreRefusalsAreBannedButForTheProtectedOne) {
       Bot& bot = bots[index];
       const std::uint32_t source = 1 + index / 3;
       if (bot.flooding.valid() && bot.flooding.wait_for(0s) != std::future_status::ready) continue;
-      if (!gateways[0]->front.admit(IpAddress::from_v4(kSources + source), 0)) continue;
-      auto [client, socket] = connected_pair();
-      gateways[0]->front.accept(++connections, IpAddress::from_v4(kSources + source), 0, std::move(socket));
-      bot.client.emplace(std::move(client));
+      bot.client = try_connect(0, source);
+      if (!bot.client) continue;
       bot.flooding = std::async(std::launch::async, [&] {
         while (!stop && bot.client->ask(kGet)) continue;
       });
@@ -198,7 +196,7 @@ TEST_F(Admission, FloodersThatIgnoreRefusalsAreBannedButForTheProtectedOne) {
     for (Bot& bot : bots) bot.flooding.wait();
   });
   EXPECT_THAT(banned, testing::Not(testing::Contains(kPartner)));
-  EXPECT_FALSE(gateways[0]->front.admit(banned.at(0), 0));
+  EXPECT_FALSE(try_connect(0, banned.at(0).v4() - kSources));
   EXPECT_EQ(ask_from(0, kGet), "answered");
 }
 
@@ -218,8 +216,9 @@ TEST_F(Admission, UnfinishedUploadsCannotTakeAllThePermits) {
 
 TEST_F(Admission, AtItsLimitItShutsTheDoorAndRefusesHandshakes) {
   start(1000, "[gateway]\nmax_connections = 1\n");
-  const Peer client = connect(0);
-  EXPECT_THROW(connect(0), Error);
+  const std::optional<Peer> client = try_connect(0);
+  EXPECT_TRUE(client);
+  EXPECT_FALSE(try_connect(0));
   EXPECT_TRUE(run_until(nodes, [&] { return gateways[0]->room == flows::Room(); }));
 }
 
@@ -301,7 +300,7 @@ TEST_F(Admission, ASourceThatHoardsConnectionsLosesThemAndOthersKeepTheirs) {
   ASSERT_EQ(outcome(meanwhile([&] { return regular.ask(kGet); })), "answered");
   std::vector<Peer> hoard;
   while (hoard.size() < 150) {
-    ASSERT_TRUE(run_until(nodes, [&] { return gateways[0]->front.crew().connections() < 97; }));
+    ASSERT_TRUE(run_until(nodes, [&] { return gateways[0]->supervisor.admission().connections() < 97; }));
     Peer& client = hoard.emplace_back(connect(0, 2));
     meanwhile([&] { return client.ask(kGet); });
   }
@@ -315,7 +314,7 @@ TEST_F(Admission, TheRegularsOfTheFirstReleaseKeepTheirPlace) {
   std::filesystem::create_directories(state);
   write_file(state / "regulars", "seawall regulars 1\n192.0.2.7\n");
   start_gateways(1);
-  const auto regulars = gateways[0]->admission.sources().regulars(1, Clock::now());
+  const auto regulars = gateways[0]->supervisor.admission().supervisor().sources().regulars(1, Clock::now());
   ASSERT_EQ(regulars.size(), 1);
   EXPECT_EQ(admission::address_of(regulars[0].first).to_string(), "192.0.2.7");
 }

@@ -78,9 +78,7 @@ TEST_F(Detours, OneServiceLeavesAndAnotherStays) {
   });
   Peer payer = connect(0);
   auto [shopper, socket] = connected_pair();
-  const IpAddress address = IpAddress::from_v4(kSources);
-  ASSERT_TRUE(gateways[0]->front.admit(address, 1));
-  gateways[0]->front.accept(++connections, address, 1, std::move(socket));
+  gateways[0]->hand_over(socket, 0, 1);
   ASSERT_EQ(outcome(meanwhile([&] { return payer.ask(charge("before")); })), "answered");
 
   // From before the health check has noticed until after.
@@ -93,8 +91,18 @@ TEST_F(Detours, OneServiceLeavesAndAnotherStays) {
   }
   EXPECT_THAT(guests(), SizeIs(rounds));
   EXPECT_THAT(shop.receipts(), SizeIs(rounds));
-  EXPECT_EQ(count(0, "sent"), rounds);
+  EXPECT_TRUE(run_until(nodes, [&] { return count(0, "sent") == rounds; }));
   EXPECT_TRUE(run_until(nodes, [&] { return count(1, "guests") + count(2, "guests") == rounds; }));
+}
+
+TEST_F(Detours, ARequestThatItsHostRefusesHasASecondTry) {
+  start_without_application();
+  elsewhere[0].stop();  // its gateway goes on offering room until two health checks have failed
+  Peer client = connect(0);
+  constexpr size_t kRequests = 20;
+  for (size_t number = 0; number < kRequests; ++number)
+    ASSERT_EQ(outcome(meanwhile([&] { return client.ask(charge(std::to_string(number))); })), "answered");
+  EXPECT_THAT(guests(), SizeIs(kRequests));
 }
 
 TEST_F(Detours, TheHostsApplicationGetsWhatTheHomesWouldHave) {
@@ -208,10 +216,10 @@ TEST_F(Detours, GuestsCountUnderTheHostsCapAndTheRestAreRefused) {
   }
 }
 
-TEST_F(Detours, AHostsWorkerThatDiesLeavesTheOutcomeUnknown) {
+TEST_F(Detours, AHostsShardThatDiesLeavesTheOutcomeUnknown) {
   start_without_application();
   Peer client = connect(0);
-  for (const pid_t worker : gateways[strand(client)]->front.crew().pids()) kill(worker, SIGKILL);
+  gateways[strand(client)]->signal_shards(SIGKILL);
   expect_doubt_and_an_end(client);
   EXPECT_TRUE(run_until(nodes, [&] { return count(0, "lost") == 1; }));
   EXPECT_EQ(ask(elsewhere[0].receipts().empty() ? 1 : 2, charge("first")), "key_outcome_lost");
@@ -229,11 +237,13 @@ TEST_F(Detours, AnAnswerThatIsLostOnTheWayHomeIsReplayed) {
   ASSERT_TRUE(run_until(nodes, [&] { return !guests().empty(); }));
   const int host = elsewhere[0].receipts().empty() ? 2 : 1;
   const std::vector<node::Node*> all = nodes;
-  std::erase(nodes, &gateways[host]->node);  // its main process is frozen
+  std::erase(nodes, &gateways[host]->node);  // which freezes its supervisor
+  gateways[host]->signal_shards(SIGSTOP);
   may_answer = true;
   expect_doubt_and_an_end(client);
 
   nodes = all;
+  gateways[host]->signal_shards(SIGCONT);
   std::optional<Answer> again;
   for (const Instant end = Clock::now() + 30s; outcome(again) != "replayed" && Clock::now() < end;)
     again = fetch(0, charge("first"));
@@ -329,7 +339,7 @@ TEST_F(Detours, ADrainWaitsForItsGuests) {
   Peer client = connect(0);
   const int host = strand(client);
   bool drained = false;
-  gateways[host]->front.drain([&] { drained = true; });
+  gateways[host]->supervisor.drain([&] { drained = true; });
   EXPECT_FALSE(run_until(nodes, [&] { return drained; }, 3s));
   elsewhere[host - 1].stop();
   EXPECT_TRUE(run_until(nodes, [&] { return drained; }));

@@ -1,4 +1,4 @@
-#include "gateway/drain.hpp"
+#include "gateway/supervisor/drain.hpp"
 
 #include <gtest/gtest.h>
 

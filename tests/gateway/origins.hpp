@@ -1,9 +1,8 @@
-// Three origins with the real cap, ledger and workers. Only the tunnels are left out.
+// Three origins with the real cap, ledger and shards. Only the tunnels are left out.
 //
-//   Peer, curl or an SDK ──▶ Front ×3 ──▶ one Application
+//   Peer, curl or an SDK ──▶ Supervisor and shards ×3 ──▶ one Application
 #pragma once
 
-#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
 
@@ -11,9 +10,10 @@
 
 #include "base/error.hpp"
 #include "base/process.hpp"
-#include "gateway/front.hpp"
+#include "gateway/supervisor/supervisor.hpp"
 #include "identity/provision.hpp"
 #include "proxy/keys/stored_answer.hpp"
+#include "tests/gateway_support/handover.hpp"
 #include "tests/ledger/lone_controller.hpp"
 #include "tests/proxy_support/peers.hpp"
 #include "tests/support/loopback_mesh.hpp"
@@ -30,26 +30,59 @@ inline void replace_first(std::string& text, std::string_view part, std::string_
   text.replace(text.find(part), part.size(), replacement);
 }
 
+inline rollout::Partners only(const IpAddress& partner) {
+  rules::PrefixSet prefixes;
+  prefixes.append({partner, 32});
+  return rollout::Partners(prefixes);
+}
+
+/// The default would call for dozens of shards.
+inline void limit_connections(const Path& description) {
+  std::string text = read_file(description);
+  if (text.find("max_connections") != std::string::npos) return;
+  if (text.find("[gateway]\n") == std::string::npos) text += "[gateway]\n";
+  replace_first(text, "[gateway]\n", "[gateway]\nmax_connections = 1000\n");
+  write_file(description, text);
+}
+
 struct Gateway {
-  explicit Gateway(const node::Directories& directories) : node(config::Role::gateway, directories) {}
+  explicit Gateway(const node::Directories& directories,
+                   std::vector<std::string> shard = {program_path("test-shard")})
+      : node(config::Role::gateway, directories), shard_command(std::move(shard)) {
+    supervisor.shards().on_receive(ipc::Subject::flows, [this](size_t, const ipc::Message& reply) {
+      admitted[std::stoul(reply.bytes.substr(1))] = reply.bytes[0] == 'y';
+    });
+  }
+
+  /// To each shard in turn, unless one is named. Returns its place in `admitted`.
+  size_t hand_over(const UniqueFd& socket, std::uint32_t source, std::uint32_t service = 0,
+                   std::optional<size_t> shard = {}) {
+    const Handover handover{admitted.size(), kSources + source, service};
+    ipc::ShardPool& shards = supervisor.shards();
+    shards.send(shard.value_or(admitted.size() % shards.size()), ipc::Subject::flows, ipc::bytes_of(handover),
+                {socket.get()});
+    shards.flush();
+    admitted.emplace_back();
+    return handover.number;
+  }
+
+  void signal_shards(int number) {
+    for (size_t index = 0; index < supervisor.shards().size(); ++index)
+      kill(supervisor.shards().pid(index), number);
+  }
 
   node::Node node;
-  admission::Admission admission{node};
-  ledger::Ledger ledger{node,
-                        [](const http::Response& answer) {
-                          return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
-                        },
-                        proxy::stored_status, proxy::read_redirect};
+  std::vector<std::string> shard_command;
   flows::Room room;
   std::vector<IpAddress> banned;
-  gateway::Front front{node,
-                       admission,
-                       ledger,
-                       {program_path("test-worker")},
-                       {.on_room = [this](flows::Room latest) { room = std::move(latest); },
-                        .on_closed = [](std::uint64_t) {},
-                        .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); },
-                        .is_protected = [](const IpAddress& source) { return source == kPartner; }}};
+  std::vector<std::optional<bool>> admitted;
+  rollout::Partners partners = only(kPartner);
+  gateway::Supervisor supervisor{
+      node,
+      shard_command,
+      {.on_room = [this](flows::Room latest) { room = std::move(latest); },
+       .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); },
+       .partners = [this]() -> const rollout::Partners& { return partners; }}};
 };
 
 inline std::string outcome(const std::optional<proxy::Answer>& answer) {
@@ -89,26 +122,30 @@ class Origins : public testing::Test {
 
   void start_gateways(int count) {
     for (int i = 0; i < count; ++i) {
-      gateways.push_back(std::make_unique<Gateway>(mesh->directories(fmt::format("gateway-{}", i))));
+      const node::Directories directories = mesh->directories(fmt::format("gateway-{}", i));
+      limit_connections(directories.config / "mesh.toml");
+      gateways.push_back(std::make_unique<Gateway>(directories));
       nodes.push_back(&gateways.back()->node);
     }
     nodes.push_back(&controller.emplace(mesh->directories("controller-0")).node);
     ASSERT_TRUE(run_until(nodes, [&] {
-      return std::ranges::all_of(
-          gateways, [](const auto& one) { return one->ledger.available() && one->room.wanted > 0; });
+      return std::ranges::all_of(gateways, [](const auto& one) { return one->room.wanted > 0; });
     }));
   }
 
-  Peer connect(int gateway, std::uint32_t source = 0) {
+  Peer connect(int gateway, std::uint32_t source = 0, std::optional<size_t> shard = {}) {
     auto [client, socket] = connected_pair();
-    hand_over(std::move(socket), gateway, source);
+    gateways[gateway]->hand_over(socket, source, 0, shard);
     return std::move(client);
   }
 
-  void hand_over(UniqueFd socket, int gateway, std::uint32_t source = 0) {
-    const IpAddress address = IpAddress::from_v4(kSources + source);
-    if (!gateways[gateway]->front.admit(address, 0)) throw Error("refused");
-    gateways[gateway]->front.accept(++connections, address, 0, std::move(socket));
+  /// Nothing if its handshake is refused.
+  std::optional<Peer> try_connect(int gateway, std::uint32_t source = 0) {
+    auto [client, socket] = connected_pair();
+    const size_t number = gateways[gateway]->hand_over(socket, source);
+    const auto& admitted = gateways[gateway]->admitted;
+    EXPECT_TRUE(run_until(nodes, [&] { return admitted[number].has_value(); }));
+    return admitted[number] == true ? std::optional(std::move(client)) : std::nullopt;
   }
 
   /// Runs the gateways while `work`, which blocks, runs on a thread.
@@ -141,10 +178,11 @@ class Origins : public testing::Test {
     const auto has_ended = [&] {
       on_turn();
       if (pollfd door{front_door.fd(), POLLIN}; poll(&door, 1, 0) == 1) {
-        UniqueFd socket = front_door.accept();
-        fcntl(socket.get(), F_SETFL, O_NONBLOCK);
-        if (const auto gateway = route())
-          hand_over(std::move(socket), *gateway, client_roams ? connections : 0);
+        const UniqueFd socket = front_door.accept();
+        if (const auto gateway = route()) {
+          gateways[*gateway]->hand_over(socket, client_roams ? connections : 0);
+          ++connections;
+        }
       }
       return result.wait_for(0s) == std::future_status::ready;
     };
@@ -159,8 +197,8 @@ class Origins : public testing::Test {
   std::optional<ledger::LoneController> controller;
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::vector<node::Node*> nodes;
-  std::uint64_t connections = 0;
-  bool client_roams = false;  ///< Each connection of run_client() comes from a new address.
+  std::uint64_t connections = 0;  ///< Through the front door.
+  bool client_roams = false;      ///< Each of those comes from a new address.
 };
 
 }  // namespace seawall::test

@@ -1,4 +1,4 @@
-#include "gateway/setup.hpp"
+#include "gateway/supervisor/setup.hpp"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
@@ -26,7 +26,7 @@ void load(const std::string& certificate, const std::string& key) {
 TEST(GatewaySetup, HidesGatewaysAndApplicationsAndWhatTheOperatorAdds) {
   const auto setup =
       setup_with("[gateway]\nhidden_addresses = ['10.20.0.9']\n[gateway.service.api]\nhealth_path = '/up'\n");
-  EXPECT_THAT(setup.hidden_addresses(), testing::ElementsAre("127.0.0.1", "10.20.0.9"));
+  EXPECT_THAT(setup.hidden_addresses(), testing::UnorderedElementsAre("127.0.0.1", "10.20.0.9"));
   EXPECT_THAT(setup.outside_addresses(), testing::ElementsAre(testing::StartsWith("127.")));
   EXPECT_EQ(setup.services(0).health_path(), "/up");
 }

@@ -49,7 +49,7 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             if head.startswith(b"OPTIONS "):  # A gateway tries whether connections may be reused.
                 writer.write(b"HTTP/1.1 404 X\r\nContent-Length: 0\r\n\r\n")
                 continue
-            peer = fields.get("x-peer") or writer.get_extra_info("peername")[0]
+            peer, port = fields["x-peer"].split(":") if "x-peer" in fields else writer.get_extra_info("peername")
             nonce = os.urandom(8).hex()
             status, extra, answer = 200, "", filler(nonce, int(fields["x-size"]))
             declined = "x-decline" in fields and random.random() < 0.6
@@ -62,7 +62,8 @@ async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
             elif "x-leak" in fields:
                 status, extra, answer = leak(fields["x-leak"], peer)
             log("declined" if declined else "receipt", origin=ORIGIN, id=fields["x-id"], attempt=fields["x-attempt"],
-                body=digest(body), nonce=nonce, answer=digest(answer), peer=peer)
+                body=digest(body), nonce=nonce, answer=digest(answer), peer=peer, port=int(port),
+                guest=head.count(b"1.1 seawall") > 1)
             delays = [delay for start, end, delay in SLOW if start <= log.now() < end]
             await asyncio.sleep(max([float(fields["x-delay"]), *delays]))
             writer.write(f"HTTP/1.1 {status} X\r\nX-Nonce: {nonce}\r\n{extra}"

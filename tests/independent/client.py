@@ -1,5 +1,6 @@
 """The clients of one source network. They record what they send and read, and judge nothing."""
 import asyncio
+import contextlib
 import gzip
 import itertools
 import os
@@ -8,12 +9,13 @@ import re
 import socket
 import ssl
 import struct
+import subprocess
 import sys
 import zlib
 from pathlib import Path
 from typing import Any, Coroutine
 
-from common import (DOOMED, PLAIN_NETWORKS, PLAIN_PORT, SERVICE, STEPS_PER_S, TIMEOUTS, TLS_PORT, Log, Record, configured,
+from common import (DOOMED, MIXED, PLAIN_NETWORKS, PLAIN_PORT, SERVICE, STEPS_PER_S, TIMEOUTS, TLS_PORT, Log, Record, configured,
                     digest, fields_of, filler, planned)
 from tap import Tap
 
@@ -67,7 +69,7 @@ class Connection:
         try:
             raw.bind((ADDRESS, port))
             self.flow = tap.follow(raw.getsockname()[1])
-            await asyncio.wait_for(asyncio.get_running_loop().sock_connect(raw, (SERVICE, PORT)), 3 if port else 20)
+            await asyncio.wait_for(asyncio.get_running_loop().sock_connect(raw, (SERVICE, PORT)), 3 if port >= DOOMED else 20)
             stage = "tls"
             self.reader, self.writer = await asyncio.open_connection(
                 sock=raw, ssl=tls, server_hostname=tls and SERVICE, ssl_handshake_timeout=tls and 80)
@@ -107,8 +109,14 @@ class Connection:
         head += f"X-Leak: {request['leak']}\r\n" if request["leak"] else ""
         log("send", conn=self.name, attempt=attempt, id=request["id"], body=digest(body), leak=request["leak"],
             keyed=request["keyed"], stranger=request["stranger"], size=len(body))
-        self.writer.write(head.encode() + b"\r\n" + body)
+        self.write(head.encode() + b"\r\n" + body)
         return attempt
+
+    def write(self, data: bytes) -> None:
+        self.writer.write(data)
+
+    async def flush(self) -> None:
+        """Comes between the last write and the first read."""
 
     async def read_body(self, attempt: str, fields: dict[str, str]) -> bytes:
         """Reads an answer of known length, and records how a cut one began."""
@@ -135,7 +143,7 @@ class Connection:
         plain = gzip.decompress(body) if fields.get("content-encoding") == "gzip" else body
         text = (head + plain).replace(b"\0", b"").decode("latin-1")
         log("answer", conn=self.name, attempt=attempt, id=request["id"], status=int(head.split()[1]),
-            nonce=fields.get("x-nonce"), answer=digest(body), own=fields.get("seawall-status"),
+            nonce=fields.get("x-nonce"), answer=digest(body), size=len(body), own=fields.get("seawall-status"),
             replaced="seawall-replaced" in fields, replayed="idempotent-replayed" in fields, declined="x-declined" in fields,
             retry_after=fields.get("retry-after"), addresses=re.findall(r"\b10(?:[.-]\d{1,3}){3}", text))
         if fields.get("connection") == "close":
@@ -145,8 +153,9 @@ class Connection:
 
     async def exchange(self, requests: list[Record], timeout: float = 80) -> list[Record]:
         """Pipelines the requests, and returns those without a final answer."""
-        left = []
-        for attempt, request in [(self.send(request), request) for request in requests]:
+        left, sent = [], [(self.send(request), request) for request in requests]
+        await self.flush()
+        for attempt, request in sent:
             try:
                 if self.alive and await asyncio.wait_for(self.read(attempt, request), timeout):
                     continue
@@ -154,6 +163,83 @@ class Connection:
                 self.close(type(error).__name__)
             left.append(request)
         return left
+
+
+class MixedConnection(Connection):
+    """Cuts its bytes at random, rests within a request, reads late, and ends by closing its own side first."""
+
+    ports = itertools.cycle(MIXED)
+    unsent, ending = b"", False
+
+    def write(self, data: bytes) -> None:
+        self.unsent += data
+
+    async def flush(self) -> None:
+        data, self.unsent = self.unsent, b""
+        if dice.random() < 0.25:
+            cut = dice.randrange(1, len(data))
+            self.writer.write(data[:cut])
+            data = data[cut:]
+            await asyncio.sleep(dice.choice([0.01, 0.2, 2.1, 3]))
+        if self.writer.is_closing():
+            return
+        self.writer.write(data)
+        if self.ending:
+            log("half_close", conn=self.name)
+            # TLS would answer the gateway's close_notify, fail, and throw away what has not been read yet.
+            self.reader.set_exception = lambda error: self.reader.feed_eof()
+            await asyncio.sleep(dice.choice([0, 0, 0.05, 0.3]))
+            with contextlib.suppress(AttributeError, OSError):  # It has been reset, which the read will show.
+                self.writer.get_extra_info("socket").shutdown(socket.SHUT_WR)
+        elif dice.random() < 0.05:
+            self.writer.transport.pause_reading()
+            await asyncio.sleep(dice.uniform(0.5, 3))
+            if not self.writer.is_closing():
+                self.writer.transport.resume_reading()
+
+    async def expect_end(self) -> None:
+        try:
+            self.close("surplus bytes" if await asyncio.wait_for(self.reader.read(1), 30) else "done")
+        except asyncio.TimeoutError:
+            self.close("left open")
+
+
+def mixed_size() -> int:
+    """Mostly small, and otherwise around a segment, ten segments, a TLS record, 32 KB and 256 KiB, or large."""
+    low, high = dice.choices([(2, 900), (900, 2800), (11000, 17000), (30000, 36000), (60000, 270000), (270000, 900000)],
+                             [60, 15, 12, 7, 4, 2])[0]
+    return dice.randrange(low, high, 2)
+
+
+async def mixed(start: float, end: float) -> None:
+    await until(start)
+    while log.now() < end:
+        connection = MixedConnection("mixed")
+        await connection.open(next(connection.ports))
+        while connection.alive:
+            connection.ending = log.now() > end or dice.random() < 0.07
+            # The last requests must fit the socket's buffer, so that the close follows them.
+            batch = [new_request(up=dice.randrange(2, 3000, 2) if connection.ending else mixed_size(), down=mixed_size(), leak=None)
+                     for _ in range(dice.choice([1, 1, 1, 2, 4]))]
+            for request in await connection.exchange(batch):
+                spawn(retry(request))
+            if connection.alive and connection.ending:
+                await connection.expect_end()
+            await asyncio.sleep(dice.choice([0, 0.02, 0.3, dice.uniform(1.8, 2.6), dice.uniform(2.6, 6)]))
+        await asyncio.sleep(0.5)
+
+
+async def lose(start: float, end: float, percent: float) -> None:
+    """Loses the mixed connections' packets each way. One that leaves is spoilt, since TCP would learn of a local drop."""
+    await until(start)
+    ports, chance = f"{MIXED[0]}-{MIXED[-1]}", f"numgen random mod 100 < {percent:.0f}"
+    subprocess.run(["ip", "link", "set", "internet", "gso_max_segs", "1"], check=True)
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=f"""table ip lose{start:.0f} {{
+        chain arriving {{ type filter hook input priority 0; tcp dport {ports} {chance} drop; }}
+        chain leaving {{ type filter hook postrouting priority 0; tcp sport {ports} {chance} ip protocol set 253; }}
+    }}\n""")
+    await until(end)
+    subprocess.run(["nft", "delete", "table", "ip", f"lose{start:.0f}"], check=True)
 
 
 async def once(request: Record, role: str, timeout: float = 80) -> bool:
@@ -256,6 +342,11 @@ async def main() -> None:
         spawn(steady("idle", (20, 40), dice.uniform(0, 5), END))
     for line in planned(log.plan, "rush"):
         spawn(rush(*line))
+    for start, end, connections_each in planned(log.plan, "mix"):
+        for _ in range(int(connections_each)):
+            spawn(mixed(start + dice.uniform(0, 3), end))
+    for line in planned(log.plan, "lose"):
+        spawn(lose(*line))
     for start, end in planned(log.plan, "burst"):
         for _ in range(80):
             spawn(steady("burst", (0.9, 1.3), start + dice.uniform(0, 3), end))

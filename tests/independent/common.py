@@ -9,15 +9,17 @@ SERVICE = "203.0.113.10"
 TLS_PORT, PLAIN_PORT = 8443, 8080
 PLAIN_NETWORKS = (1, 3, 13)
 CAP = 120
+SITES = 6
 APPLICATIONS = [f"10.229.102.{131 + i}" for i in range(3)]
 GATEWAYS = [f"10.213.102.{131 + i}" for i in range(6)]
 HIDDEN = APPLICATIONS + GATEWAYS
 # The write of step S drops the source ports PROBED + S - WINDOW to PROBED + S, and DOOMED to DOOMED + S.
 STEPS_PER_S = 2
 PROBED, DOOMED, WINDOW, CONTROL = 20000, 10000, 100, 19000
+MIXED = range(5000, 9000)  # The source ports of the connections that a `mix` line opens, and a `lose` line hits.
 
 # The lines of a schedule that this check plays itself, and the lab knows nothing of.
-OWN_LINES = ("burst", "rush", "slow", "freeze", "dead", "nginx", "freeze_workers", "service")
+OWN_LINES = ("burst", "rush", "slow", "freeze", "dead", "nginx", "freeze_workers", "service", "mix", "lose")
 TIMEOUTS = ("TimeoutError", "over")  # The client gave up on a request, or the run ended while it waited.
 
 Record = dict[str, Any]

@@ -49,6 +49,10 @@ def fault(action: str, kind: str, index: int, start: float, end: float, *others:
     return add("fault", {**record, "t": start, "undone": False}, {**record, "t": end, "undone": True})
 
 
+def kill_shard(process: str) -> Callable[[History], None]:
+    return add("chore", {"action": "kill_shard", "target": f"gateway:{gateway}", "began": 2, "t": 8, "rc": 0, "said": process})
+
+
 def skip_first(h: History) -> None:
     for kind in ("receipt", "answer"):
         remove(kind, lambda r: r["attempt"] == first)(h)
@@ -188,6 +192,8 @@ DOCTORINGS = {
         "close", "conn", conn, advanced_at=8, unanswered=[8.5], spoke=[8.5], unsent=9000, window=60000, pace=600)),
     "5 late reset/one that was not accepted": both(ended("ConnectionResetError"), change("close", "conn", conn, reset_at=3.1)),
     "5 broken, though its gateway was well/a short pause": both(reset, fault("pause", "gateway", gateway, 5, 6)),
+    "5 broken, though its gateway was well/another shard's death": both(reset, kill_shard("0")),
+    "3 needless refusal/its shard's death": both(refused, kill_shard(honest.shard_of[conn])),
 }
 missed = 0
 for name, doctor in DOCTORINGS.items():

@@ -1,12 +1,17 @@
-"""Runs on a gateway's host, and records which clients' packets reach its TCP stack. That shows each connection's gateway."""
+"""Runs on a gateway's host, and records which shard has a connection: by a client's packets in that shard's kernel stack,
+and, since most never get there, by the shard's own connections to the application."""
 import contextlib
 import ctypes
 import os
+import re
 import socket
 import struct
+import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
+from typing import Iterator
 
 from common import SERVICE, Log
 
@@ -20,17 +25,25 @@ HOST = os.readlink("/proc/self/ns/net")
 log = Log(sys.argv[1], f"homes-{GATEWAY}")
 
 
-def find_stack() -> Path:
-    """Each run of a gateway holds a network namespace of its own open."""
-    while True:
+def stacks() -> dict[str, Path]:
+    """Each shard holds a network namespace of its own open."""
+    found = {}
+    for process in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            for path in Path("/proc").glob("[0-9]*/fd/*"):
+            for path in (process / "fd").iterdir() if b"gateway-shard" in (process / "cmdline").read_bytes() else []:
                 with contextlib.suppress(OSError):
-                    if os.readlink(path).startswith("net:") and os.readlink(path) != HOST:
-                        return path
-        time.sleep(0.3)
+                    if (name := os.readlink(path)).startswith("net:") and name != HOST:
+                        found[f"{process.name} {name}"] = path
+    return found
 
 
+@contextlib.contextmanager
+def while_it_lives() -> Iterator[None]:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        yield
+
+
+@while_it_lives()
 def watch(stack: Path) -> None:
     name = os.readlink(stack)
     with open(stack) as namespace:
@@ -51,9 +64,23 @@ def watch(stack: Path) -> None:
             client = f"{packet[13]}:{int.from_bytes(packet[20:22], 'big')}"
             if packet[14:16] == b"\xff\xff" and log.now() > logged.get(client, -10) + 5:
                 logged[client] = log.now()
-                log("home", gateway=GATEWAY, client=client)
+                log("home", gateway=GATEWAY, shard=stack.parts[2], client=client)
 
 
+def callers() -> set[tuple[str, str]]:
+    """The source port and the process of each connection to the application."""
+    listing = subprocess.run(["ss", "-Htnp", "dport = :9090"], capture_output=True, text=True, check=True).stdout
+    return set(re.findall(r":(\d+) +\S+:9090 .*?pid=(\d+)", listing))
+
+
+watched: set[str] = set()
+known: set[tuple[str, str]] = set()
 while True:
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # That run has ended.
-        watch(find_stack())
+    for key, stack in stacks().items():
+        if key not in watched:
+            watched.add(key)
+            threading.Thread(target=watch, args=(stack,), daemon=True).start()
+    before, known = known, callers()
+    for port, shard in known - before:
+        log("caller", gateway=GATEWAY, port=int(port), shard=shard)
+    time.sleep(0.5)

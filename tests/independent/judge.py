@@ -18,6 +18,7 @@ CASES = ("1 acknowledged requests", "1 replayed answers", "1 pipelined pairs", "
 SHARE = CAP / 2  # Of one gateway.
 LONGEST_ROUND_TRIP_S = 0.5  # From a client through a site to an origin, by the lab's delays.
 LOSSY = " on a lossy path"
+MACHINE_AWAY = " while a machine of that site was away"
 
 
 def count(times: list[float], start: float, end: float) -> int:
@@ -40,7 +41,7 @@ class Judge:
         self.sent_on = group(history["send"], "conn")
         self.world = World(history)
         self.opened = {o["conn"]: o for o in history["open"]}
-        self.gateway_of = self.homes()
+        self.gateway_of, self.shard_of = self.homes()
         self.refusals = self.list_refusals()
         # Demand is what was served or refused, at the time of its sending.
         self.asked = sorted([self.sends[a]["t"] for a in self.received if a in self.sends] + [r["began"] for r in self.refusals])
@@ -53,20 +54,27 @@ class Judge:
         if not holds:
             self.violations[violation].append(evidence)
 
-    def homes(self) -> dict[str, int]:
-        """Each connection's gateway, by its packets there. Its requests may have run through any other."""
-        sightings = group(self.h["home"], "client")
-        homes = {}
+    def homes(self) -> tuple[dict[str, int], dict[str, str]]:
+        """Each connection's gateway and shard, by its requests that took no detour, or by its packets there."""
+        sightings, callers = group(self.h["home"], "client"), group(self.h["caller"], "port")
+        gateways, shards = {}, {}
         for conn, opened in self.opened.items():
-            seen = [s["gateway"] for s in sightings[f"{opened['network']}:{opened['port']}"]
-                    if opened["began"] < s["t"] < self.closes[conn]["t"]]
+            seen = []
+            for receipt in (self.received.get(s["attempt"]) for s in self.sent_on[conn]):
+                if receipt and not receipt["guest"]:
+                    gateway = gateways[conn] = GATEWAYS.index(receipt["peer"])
+                    seen += [c for c in callers[receipt["port"]] if c["gateway"] == gateway and abs(c["t"] - receipt["t"]) < 5]
+            seen += [s for s in sightings[f"{opened['network']}:{opened['port']}"]
+                     if opened["began"] < s["t"] < self.closes[conn]["t"] + 1]
             if seen:
-                homes[conn] = seen[0]
-        return homes
+                gateways[conn], shards[conn] = seen[0]["gateway"], seen[0]["shard"]
+        self.counts["0 connections whose shard is known, %"] = round(100 * len(shards) / len(self.opened))
+        return gateways, shards
 
     def gateway_faults(self, conn: str, start: float, end: float) -> list[Outage]:
-        """The faults of that connection's gateway, or of any if no gateway was seen to have it."""
-        return self.world.faults(f"gateway:{self.gateway_of.get(conn, '')}", start, end, LINGERING_S)
+        """The faults of that connection's gateway and shard, or of any if none was seen to have it."""
+        return [o for o in self.world.faults(f"gateway:{self.gateway_of.get(conn, '')}", start, end, LINGERING_S)
+                if not o.shard or o.shard == self.shard_of.get(conn, o.shard)]
 
     def last_served(self, conn: str) -> float:
         """When the last request that got an answer was sent."""
@@ -79,12 +87,8 @@ class Judge:
         """Whether an answer was cut while it came from an application that died, or through another origin that failed."""
         receipts = [self.received[cut["attempt"]] for cut in self.h["cut"]
                     if cut["attempt"] in self.received and self.sends[cut["attempt"]]["conn"] == close["conn"]]
-        return any(o.action == "dead" or self.away(r) for r in receipts
+        return any(o.action == "dead" or r["guest"] for r in receipts
                    for o in self.world.faults(f"gateway:{GATEWAYS.index(r['peer'])}", r["t"], close["t"], 0))
-
-    def away(self, receipt: Record) -> bool:
-        home = self.gateway_of.get(self.sends.get(receipt["attempt"], {}).get("conn"))
-        return home is not None and home // 2 != receipt["origin"]
 
     def drained(self, close: Record) -> bool:
         """A draining gateway closes idle connections. A request that crosses that close must reach no application."""
@@ -142,7 +146,7 @@ class Judge:
         self.counts["1 acknowledged requests"] = len({a["id"] for a in acknowledged})
         self.counts["1 keys sent more than once"] = sum(len(s) > 1 for s in group(self.h["send"], "id").values())
         self.counts["1 repeats by a stranger"] = sum(self.sends[a]["stranger"] for a in self.answers)
-        self.counts["1 requests run away from home"] = sum(map(self.away, self.received.values()))
+        self.counts["1 requests run away from home"] = sum(r["guest"] for r in self.received.values())
         self.counts["1 replayed answers"] = sum(a["replayed"] for a in acknowledged)
         self.counts.update(f"1 own answer {a['own']}" for a in self.h["answer"] if a["own"])
 
@@ -173,6 +177,8 @@ class Judge:
             if answer["own"] and answer["status"] not in (409, 422, 502, 503, 504):
                 path = self.path(self.opened[answer["conn"]]["network"], self.sends[answer["attempt"]]["t"], answer["t"])
                 self.expect(False, "3 clean request rejected" + path, answer)
+            if answer["own"] == "key_outcome_lost":
+                self.counts["1 of those lost outcomes, never received"] += not any(s["attempt"] in self.received for s in earlier)
             if answer["own"] == "key_held":
                 self.expect(answer["attempt"] not in self.received, "3 refused but received", answer)
             if answer["own"] == "key_mismatch":
@@ -205,12 +211,13 @@ class Judge:
                 whole = {CONTROL, CONTROL + 1} <= set(replies)
                 # A lost probe looks like a dropped one.
                 path = LOSSY if self.world.delivery(network, each["t"] - 5, each["t"] + 0.01) < 1 else ""
+                path = path or (MACHINE_AWAY if self.world.machine_away(network, each["t"] - 1, each["t"]) else "")
                 dropped.append(set(each["ports"]) - set(replies) if whole else set())
                 for port in each["ports"][1:-1]:
                     submitted = max((s["step"] for s in self.h["submit"] if s["t"] < replies[port]),
                                     default=0) if port in replies else owed
                     covered = submitted - WINDOW <= port - PROBED <= owed
-                    self.counts["2 SYNs owed a drop, on a clean path"] += covered and not path
+                    self.counts["2 SYNs owed a drop, on a clean path"] += covered and path != LOSSY
                     if covered and port in replies:
                         excused = any(self.world.withdrawn(network, t) for t in (each["t"], replies[port]))
                         self.counts["2 of those, passed by a withdrawn site"] += excused
@@ -409,7 +416,10 @@ class Judge:
                   for a, b in zip(samples, samples[1:]) if a["site"] != b["site"]]
         for node, start in {(o.node, round(o.start)) for o in self.world.faults("site", 0, FOREVER)}:
             events += [((node, start), n, start, start + 1) for n in routes if int(node[5:]) in self.world.sites(n, start, start)]
-        lasting = group([o for o in self.h["open"] if o["role"] in ("steady", "idle")], "network")
+        for fault in self.world.faults("machine", 0, FOREVER):
+            site, start = int(fault.node[8:]) // self.world.machines_a_site, fault.start
+            events += [((fault.node, start), n, start, start + 1) for n in routes if site in self.world.sites(n, start, start)]
+        lasting = group([o for o in self.h["open"] if o["role"] in ("steady", "idle", "mixed")], "network")
         fates = [(cause, start, Counter(self.fate(o, end) for o in lasting[network]
                                         if o["t"] < start < self.closes[o["conn"]]["t"]))
                  for cause, network, start, end in events]
@@ -484,6 +494,9 @@ class Judge:
 
     def prefixes(self) -> None:
         """What was read of a cut answer is the beginning of the answer that was made."""
+        self.counts["5 half-closes"] = len(self.h["half_close"])
+        self.counts["5 megabytes sent and received whole"] = sum(
+            self.sends[a["attempt"]]["size"] + a["size"] for a in self.h["answer"] if not a["own"]) // 10**6
         nonces = {r["id"]: r["nonce"] for r in self.h["receipt"]}
         declines = {r["attempt"]: r["nonce"] for r in self.h["declined"]}
         for cut in self.h["cut"]:

@@ -13,12 +13,13 @@ daemon off; user root; worker_processes 4; pid {folder}/pid; error_log {folder}/
 events {{ worker_connections 4096; }}
 http {{
     access_log off; client_body_temp_path {folder}/bodies; proxy_temp_path {folder}/answers;
+    fastcgi_temp_path {folder}/unused; uwsgi_temp_path {folder}/unused; scgi_temp_path {folder}/unused;
     server {{
         listen {address}:9090 backlog=1024 {sharing};
         location / {{
             proxy_pass http://{address}:{behind}; proxy_http_version 1.1; proxy_redirect off;
             proxy_next_upstream off; proxy_request_buffering off; proxy_ignore_client_abort on;
-            proxy_set_header X-Read-At $msec; proxy_set_header X-Peer $remote_addr;
+            proxy_set_header X-Read-At $msec; proxy_set_header X-Peer $remote_addr:$remote_port;
         }}
     }}
 }}

@@ -11,18 +11,19 @@ import time
 from pathlib import Path
 from typing import Any, Callable
 
-from common import APPLICATIONS, CAP, GATEWAYS, OWN_LINES, PLAIN_PORT, SERVICE, TLS_PORT, Log, configured
+from common import APPLICATIONS, CAP, GATEWAYS, OWN_LINES, PLAIN_PORT, SERVICE, SITES, TLS_PORT, Log, configured
 
 HERE = Path(__file__).resolve().parent
 PLACES = [[40.0, -95.0], [50.0, 10.0], [22.0, 110.0]]
 NETWORKS = [0, 1, 2, 3, 5, 10, 13, 18, 21, 24]
-WORLD = ["sites.count=6", "internet.networks=200", "rules.initial=0", "rules.changes_per_s=0",
+WORLD = [f"sites.count={SITES}", "internet.networks=200", "rules.initial=0", "rules.changes_per_s=0",
          "clients.connections=1000", "clients.rps=0"]
 # What a schedule can do on a node's host, beside the lab's own events.
 SIGNALS = {
     "reload": ("HUP", r"seawall (site|gateway|controller) "),
     "handover": ("USR2", r"seawall site "),
-    "kill_worker": ("KILL", r"gateway-worker$"),
+    "kill_shard": ("KILL", r"gateway-shard$"),
+    "freeze_shard": ("STOP", r"gateway-shard$"),
     "kill_bird": ("KILL", r"^\S*bird "),
     "kill_etcd": ("KILL", r"^\S*etcd\b"),
 }
@@ -124,11 +125,12 @@ def beacons(link: socket.socket) -> None:
             link.sendto(json.dumps([options.machine, log.now()]).encode(), (host, port + 1))
 
 
-def send_signal(node: str, signal: str, command: str) -> subprocess.CompletedProcess:
-    """To one process of that node, whose host has process ids of its own."""
+def send_signal(node: str, signal: str, command: str, seconds: str = "") -> subprocess.CompletedProcess:
+    """To one process of that node, whose host has process ids of its own. It prints the id, and wakes it after `seconds`."""
     rows = lab("exec", "--node", node, "--", "ps", "-o", "pid=,args=", "-e").stdout.splitlines()
     ids = [pid for pid, line in (row.split(maxsplit=1) for row in rows) if re.search(command, line)]
-    return lab("exec", "--node", node, "--", "kill", f"-{signal}", *ids[:1])
+    wake = f" && sleep {seconds} && (kill -CONT $1 2>/dev/null || true)" if seconds else ""
+    return lab("exec", "--node", node, "--", "sh", "-c", f"kill -{signal} $1 && echo $1{wake}", "sh", *ids[:1])
 
 
 def act(log: Log, moment: float, action: str, words: list[str], names: dict[str, str]) -> None:
@@ -139,7 +141,7 @@ def act(log: Log, moment: float, action: str, words: list[str], names: dict[str,
         name = names[words[0]]
         result = lab("exec", "--node", name, "--", "sh", "-c", DISK_WORK[action], f"/run/lab/disks/{name}")
     else:
-        result = send_signal(names[words[0]], *SIGNALS[action])
+        result = send_signal(names[words[0]], *SIGNALS[action], *words[1:])
     log("chore", began=moment, action=action, target=words[0], rc=result.returncode,
         said=(result.stdout + result.stderr).strip())
 

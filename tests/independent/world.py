@@ -8,11 +8,12 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Iterable, Iterator
 
-from common import CONTROL, GATEWAYS, Record, planned
+from common import CONTROL, GATEWAYS, SITES, Record, planned
 
 History = dict[str, list[Record]]
 SETTLING_S = 10  # After a fault, a node has this long before it counts as in order.
 LINGERING_S = 5  # After a fault, sites may act on it for this long.
+FROZEN_SHARD_S = 6  # By then a frozen shard has been replaced.
 RESTARTS = ("kill", "power_off", "crash", "exit", "machine")
 HARMLESS = ("clock", "reload", "small_disk", "free", "shift")
 FOREVER = 1e9
@@ -31,6 +32,11 @@ def lines(path: Path) -> Iterator[Record]:
             yield json.loads(line)
 
 
+def machines_a_site(plan: Record) -> int:
+    """What the schedule sets, or 0."""
+    return next((int(word.split("=")[1]) for row in plan["schedule"] for word in row if word.startswith("sites.machines=")), 0)
+
+
 def load(out: str) -> History:
     """Every machine's records, on the first machine's clock. Of the lab's own it takes faults and announcements."""
     records = []
@@ -42,6 +48,12 @@ def load(out: str) -> History:
             own += [{**line[kind], "kind": kind, "t": line[kind]["at"] / 1e9 - plan["zero"]}
                     for kind in ("fault", "announcement") if kind in line]
         records += [{**record, "machine": plan["machine"]} for record in own]
+    if machines := machines_a_site(plan):  # The lab's record numbers each machine as if it were a site.
+        for record in records:
+            if record["kind"] == "announcement":
+                record.update(site=record["site"] // machines, neighbour=f"{record['site']}:{record['neighbour']}")
+            elif record["kind"] == "fault" and record.get("target", {}).get("kind") == "site":
+                record["target"]["kind"] = "machine"
     fastest: dict[tuple[int, int], float] = defaultdict(lambda: FOREVER)
     for beacon in (r for r in records if r["kind"] == "beacon"):
         way = beacon["sender"], beacon["machine"]
@@ -58,18 +70,19 @@ class Outage:
     start: float
     end: float = FOREVER
     peers: tuple[str, ...] = ()  # Of a partition from some nodes only.
+    shard: str = ""  # The process id, if only that shard of a gateway was hit.
 
     def fatal(self) -> bool:
         """Whether a gateway's connections may be reset for it: the gateway ended, or nobody heard it for about 3 s."""
-        if self.action in ("pause", "partition", "machine"):
+        if self.action in ("pause", "partition", "machine", "freeze_shard"):
             return not self.peers and self.end - self.start > 3
         return self.action not in ("fill", "freeze", "dead", "drain", "exit", "degrade")
 
     def disabling(self) -> bool:
-        """Whether a gateway is out of order. It is not while it drains, loses some packets, or misses no gateway and few sites."""
+        """Whether a gateway is out of order. It is not while it drains, loses some packets or one shard, or misses no gateway and few sites."""
         if self.peers:
             return any(p.startswith("gateway") for p in self.peers) or sum(p.startswith("site") for p in self.peers) > 2
-        return self.action not in ("drain", "degrade")
+        return self.action not in ("drain", "degrade") and not self.shard
 
 
 def nodes_of(target: Record) -> list[str]:
@@ -85,6 +98,9 @@ class World:
         self.rounds = group(history["round"], "network")
         # The first machine withdraws a silent machine's sites, but only a site's own neighbours hear it announce.
         hosts = {target: h["machine"] for h in history["hosts"] for target in h["targets"]}
+        self.machines_a_site = machines_a_site(history["plan"][0])
+        for site in range(SITES) if self.machines_a_site else []:
+            hosts[f"site:{site}"] = hosts[f"machine:{site * self.machines_a_site}"]
         self.announcements = group((a for a in history["announcement"]
                                     if not a["announced"] or a["machine"] == hosts[f"site:{a['site']}"]), "site")
         self.passed: dict[tuple[int, int], dict[int, float]] = defaultdict(dict)
@@ -120,7 +136,10 @@ class World:
             freed = [c["t"] for c in self.h["chore"] if (c["action"], c["target"]) == ("free", chore["target"])]
             if chore["action"] not in ("ctl", *HARMLESS):
                 end = max(freed) if chore["action"] == "fill" else chore["t"] + 1
-                outages.append(Outage(chore["target"], chore["action"], chore["began"], end))
+                if chore["action"] == "freeze_shard":
+                    end = min(chore["t"], chore["began"] + FROZEN_SHARD_S)
+                shard = chore["said"] if chore["action"].endswith("_shard") else ""
+                outages.append(Outage(chore["target"], chore["action"], chore["began"], end, shard=shard))
         return outages
 
     def freezes(self) -> list[Outage]:
@@ -195,6 +214,10 @@ class World:
     def site_faults(self, network: int, start: float, end: float, settling: float = SETTLING_S) -> list[Outage]:
         sites = {f"site:{site}" for site in self.sites(network, start, end)}
         return [o for o in self.faults("site", start, end, settling) if o.node in sites]
+
+    def machine_away(self, network: int, start: float, end: float) -> bool:
+        sites = self.sites(network, start, end)
+        return any(int(o.node[8:]) // self.machines_a_site in sites for o in self.faults("machine", start, end, 0))
 
     def announcing(self, site: int, moment: float) -> bool:
         return any({a["neighbour"]: a["announced"] for a in self.announcements[site] if a["t"] <= moment}.values())

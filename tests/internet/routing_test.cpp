@@ -64,6 +64,58 @@ TEST(Routing, ANeighbourThatDampsIgnoresTheThirdWithdrawalsLinkForHalfAnHour) {
   }
 }
 
+TEST(Routing, DistantTransitsAddUpTheChangesOfAllLinksButNotAChangeOfExit) {
+  // No link changes more than once, so no neighbour would damp.
+  const auto damped_after_three = [](auto change) {
+    Settled world({.damping_share = 1, .distant_damping_share = 1});
+    std::vector<LinkIndex> carrier;  // Links to the first backbone.
+    for (LinkIndex link = 0; link < world.topology.links.size(); ++link) {
+      world.routing.announce(link, 3, 0);
+      if (world.topology.links[link].neighbour == 0) carrier.push_back(link);
+    }
+    // Its best path has no prepends, its next best one, and so on.
+    for (size_t rank = 0; rank < carrier.size(); ++rank)
+      world.routing.announce(carrier[rank], std::min<int>(3, rank), 0);
+    world.routing.settle_now();
+    for (int second = 0; second < 30; ++second) {
+      if (second % 10 == 0) world.routing.announce(change(carrier, second / 10), std::nullopt, second);
+      world.routing.advance(second);
+    }
+    return world.routing.damped_networks();
+  };
+  EXPECT_GT(damped_after_three([](const auto& links, int turn) { return links[turn]; }), 0);
+  EXPECT_EQ(damped_after_three([](const auto& links, int turn) { return links[turn + 1]; }), 0);
+}
+
+TEST(Routing, NetworksThatHuntHaveNoRouteForFiveSecondsAfterAWithdrawal) {
+  Settled world({.settle_s = {10, 10}, .path_hunting_share = 0.3});
+  const LinkIndex link = world.busiest_link();
+  const int before = world.networks_on(link);
+  world.routing.announce(link, std::nullopt, 0);
+  world.routing.advance(0);
+  world.routing.advance(14.9);
+  EXPECT_NEAR(world.networks_on(kNoLink), 0.3 * before, 0.1 * before);
+  world.routing.advance(15);
+  EXPECT_EQ(world.networks_on(kNoLink), 0);
+}
+
+TEST(Routing, EachHabitMovesSomeNetworksAndLeavesAllARoute) {
+  const auto routes_under = [](scenario::Internet internet) {
+    Settled world(internet);
+    for (LinkIndex link = 0; link < world.topology.links.size(); ++link)
+      world.routing.announce(link, link % 3, 0);
+    world.routing.settle_now();
+    EXPECT_EQ(world.networks_on(kNoLink), 0);
+    return world.routing.routes();
+  };
+  const std::vector<Route> usual = routes_under({});
+  EXPECT_NE(routes_under({.exits_per_region = 4}), usual);
+  EXPECT_NE(routes_under({.main_provider_share = 0.3}), usual);
+  EXPECT_NE(routes_under({.strip_prepend_share = 0.1}), usual);
+  EXPECT_NE(routes_under({.hidden_metric_km = 3000}), usual);
+  EXPECT_EQ(routes_under({.distant_damping_share = 1, .flowspec_share = 1}), usual);
+}
+
 TEST(Routing, AShiftMovesItsShareToOtherSitesAtOnceAndCanBeUndone) {
   Settled world({});
   std::vector<double> weights;

@@ -100,6 +100,39 @@ TEST(Attack, ComesFromItsRegionsWithCappedSharesAndForgers) {
   EXPECT_NEAR(sources[99].share / sources[199].share, 2, 1e-6);
 }
 
+TEST(Attack, AimsAtFewSitesAndAgainOnlyWhenItIsTime) {
+  const Topology topology = generate_topology({});
+  const Policy policy(topology, 1);
+  std::vector<Announcement> announcements(topology.links.size(), 0);
+  const std::vector<Route> routes = policy.settle(announcements);
+  const scenario::Attack attack{.aim_every_s = 30};
+  AttackWaves waves(topology, attack, 1, 0);
+  const auto loads_at = [&](double at_s, const std::vector<Route>& now) {
+    std::vector<double> loads(topology.sites.size());
+    for (const AttackSource& source : waves.sources_at(at_s, now)) {
+      const SiteIndex site = topology.links[now[source.network].link].site;
+      loads[site] += source.share * attack.gbps / topology.sites[site].capacity_gbps;
+    }
+    return loads;
+  };
+  const std::vector<double> first = loads_at(20, routes);
+  EXPECT_NEAR(std::ranges::max(first), 2.5, 1e-9);
+  EXPECT_GT(std::ranges::count(first, 0), 10);
+
+  for (LinkIndex link = 0; link < announcements.size(); link += 2) announcements[link] = 3;
+  const std::vector<Route> moved = policy.settle(announcements);
+  EXPECT_GT(std::ranges::max(loads_at(49, moved)), 2.6);
+  EXPECT_NEAR(std::ranges::max(loads_at(50, moved)), 2.5, 1e-9);
+}
+
+TEST(Attack, JunkIsWhatIsNotTcp) {
+  const Rate junk = junk_rate({});
+  EXPECT_NEAR(junk.packets_per_s, 0.35 * 900e6, 1);
+  // On the wire the mean frame takes 278 bytes. Two in five are bare and take 90, so the rest take 403.
+  EXPECT_NEAR(junk.bits_per_s / 2000e9, 0.508, 0.001);
+  EXPECT_EQ(junk_rate({.vectors = {1}}).bits_per_s, 0);
+}
+
 TEST(Attack, MovesToOtherNetworks) {
   const Topology topology = generate_topology({});
   const scenario::Attack attack{.start_s = 20, .move_every_s = 60};

@@ -272,6 +272,30 @@ TEST(Cap, ServingExcessInTheEndDoesNotExcuseItsWait) {
   }
 }
 
+TEST(Cap, AWaitBeginsWithTheLastBytesThoughTheyComeAfterTheClientGaveUp) {
+  for (const double rest_at_s : {18.0, 19.5}) {
+    Story story = full_origins();
+    story.failed(16, 0, history::Ending::timeout, 17);
+    story.segment(rest_at_s, history::Fate::delivered, 100);
+    const std::uint64_t request = story.history.all<history::Request>().back().id;
+    story.add(history::Receipt{.at = at(20.5), .request = request, .hash = request});
+    EXPECT_EQ(Value(violations(story.judge()), testing::Contains("cap: excess kept waiting")),
+              rest_at_s < 18.5);
+  }
+}
+
+TEST(Cap, AWaitIsNotShortenedByALaterConnectionFromTheSamePort) {
+  Story story = full_origins();
+  story.failed(16, 0, history::Ending::timeout, 17);
+  const Endpoint client = story.history.all<history::ClientPacket>().back().client;
+  story.segment(18, history::Fate::delivered, 100);
+  story.add(history::ClientPacket{at(19.4), client, 0, history::Fate::delivered, true, 4999});
+  story.add(history::ClientPacket{at(19.5), client, 0, history::Fate::delivered, false, 5000, 100});
+  const std::uint64_t request = story.history.all<history::Request>().back().id;
+  story.add(history::Receipt{.at = at(20.5), .request = request, .hash = request});
+  EXPECT_THAT(violations(story.judge()), testing::Contains("cap: excess kept waiting"));
+}
+
 TEST(Cap, NoRuleOfTheMeshsOwnCoversACleanClient) {
   for (const auto& [source, banned] :
        {std::pair{"240.0.0.3/32", 0}, {"240.0.0.2/32", 1}, {"240.0.0.0/24", 2}}) {

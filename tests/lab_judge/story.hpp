@@ -12,20 +12,20 @@ inline Instant at(double seconds) {
 /// Two sites and three origins, with a cap of 100 each, for 120 s.
 class Story {
  public:
-  explicit Story(int gateways = 1) : gateways_(gateways) {
+  explicit Story(int gateways = 1, int site_size = 1) : gateways_(gateways) {
     history::Setup setup = small_setup(100);
     setup.duration_s = 120;
     setup.sites.push_back({"site1", 1e9, 1e6});
+    setup.site_size = site_size;
     setup.origins[0].gateways = gateways;
     setup.origins.resize(3, setup.origins[0]);
     add(setup);
     add(history::Milestone{at(0), history::Phase::zero});
     add(history::Milestone{at(120), history::Phase::end});
     add(history::Milestone{at(125), history::Phase::finished});
-    for (const int site : {0, 1}) {
-      add(history::Announcement{.at = at(-10), .site = site, .announced = true});
-      add(history::SiteLoad{.at = at(120), .span = 120s, .site = site});
-    }
+    for (int machine = 0; machine < setup.site_machines(); ++machine)
+      add(history::Announcement{.at = at(-10), .site = machine, .announced = true});
+    for (const int site : {0, 1}) add(history::SiteLoad{.at = at(120), .span = 120s, .site = site});
   }
 
   void add(history::Record record) { history.add(std::move(record)); }

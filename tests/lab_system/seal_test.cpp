@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
 #include <map>
 
@@ -120,7 +121,7 @@ TEST_F(LabTest, SaysThatItNeedsRoot) {
   Command play = command({"up", "--program", "/bin/true"});
   const UniqueFd program(::open(play.arguments.front().c_str(), O_PATH));
   play.arguments.front() = fmt::format("/proc/self/fd/{}", program.get());  // The way to it may be private.
-  play.before_exec = [] { (void)::setuid(65534); };
+  play.before_exec = [] { (void)::syscall(SYS_setuid, 65534); };
   EXPECT_THAT(run(play).output, HasSubstr("the lab needs root"));
 }
 

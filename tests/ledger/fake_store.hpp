@@ -50,6 +50,7 @@ class FakeStore final : public storage::Store {
       expired_ = commit->expired;
     }
     next_ = {};
+    started_ = nullptr;
     return head;
   }
 
@@ -102,9 +103,19 @@ class FakeStore final : public storage::Store {
   }
 
   void commit() override {
+    start_commit();
+    finish_commit();
+  }
+
+  void start_commit() override {
     next_.expired = expired_;
-    if (failure != Failure::before_writing)
-      commits_.push_back(std::make_shared<Commit>(std::exchange(next_, {})));
+    started_ = std::make_shared<Commit>(std::exchange(next_, {}));
+  }
+
+  void finish_commit() override {
+    const auto started = std::exchange(started_, nullptr);
+    if (!started) return;
+    if (failure != Failure::before_writing) commits_.push_back(started);
     if (failure != Failure::none) throw storage::DiskError("no space left on device");
     lost_keys = false;
   }
@@ -118,6 +129,7 @@ class FakeStore final : public storage::Store {
   Image commits_;
   size_t synced_ = 0;
   Commit next_;
+  std::shared_ptr<const Commit> started_;  ///< A crash loses it.
   std::vector<storage::Record> log_;
   std::map<Key, std::pair<Position, size_t>> index_;
   std::vector<std::string> blobs_;

@@ -13,7 +13,7 @@ TEST(KeyEditions, TakeKeysOnlyOnceThereIsEnoughEvidence) {
   editions.configure(mesh, "a");
   const auto admits_after = [&](KeyEditions::Evidence evidence) {
     editions.weigh(evidence);
-    return editions.admit({.service = "payments"}, Instant()) != nullptr;
+    return editions.admit({.service = "payments"}) != nullptr;
   };
   EXPECT_FALSE(admits_after(awaited));
   EXPECT_FALSE(admits_after(lacking));

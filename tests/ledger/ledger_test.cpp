@@ -231,7 +231,8 @@ TEST(Ledger, ARetryIsNotToldThatARefusedRequestIsRunning) {
   put(batch, BatchHead());
   put_item(batch, attempt);
   for (const size_t voter : {1, 2})
-    mesh.gateway(0).mesh().send_message(mesh.gateway(voter).self().id, mesh::Topic::ledger, as_bytes(batch));
+    mesh.gateway(0).mesh().send_message({mesh.gateway(voter).self().id, mesh::kVoterLane},
+                                        mesh::Topic::ledger, as_bytes(batch));
   ASSERT_EQ(mesh.state_of("k"), "running");
   EXPECT_EQ(mesh.claim_once(0, mesh.payment("k")).verdict, Verdict::unavailable);
   EXPECT_EQ(mesh.claim_once(1, mesh.payment("k")).verdict, Verdict::unavailable);

@@ -62,7 +62,9 @@ class OneClaim : public testing::Test {
   Instant now{1h};
   bool third_is_up = true;
   Owner owner{kRun,
-              {[this](NodeId id) { return id.value != 2 || third_is_up; }, [](NodeId, std::string_view) {}}};
+              {[this](NodeId id) { return id.value != 2 || third_is_up; },
+               [this](NodeId, std::string_view batch) { updates += count_in(batch, Request::update); }}};
+  size_t updates = 0;
   std::optional<bool> won;
   Finding finding;
 };
@@ -140,6 +142,21 @@ TEST_F(OneClaim, StopsExpectingAnAnswerThatNoVoterHas) {
   now += 1s;
   for (const std::uint32_t voter : {0, 1, 2}) say_no(voter, {.state = State::answered_elsewhere});
   EXPECT_EQ(finding.rivals.at(0).state, State::done);
+}
+
+TEST_F(OneClaim, DoesNotWaitForAnAnswerThatExpiredLongAgo) {
+  for (const std::uint32_t voter : {0, 1, 2})
+    say_no(voter, {.time_s = 4000, .state = State::answered_elsewhere});
+  EXPECT_EQ(won, false);
+  EXPECT_EQ(finding.rivals.at(0).state, State::done);
+}
+
+TEST_F(OneClaim, TellsVotersOfAnOldOutcomeThatItsOwnerDiedBeforeTelling) {
+  for (const std::uint32_t voter : {0, 1}) say_no(voter, {.time_s = 15});
+  say_no(2, {.time_s = 15, .state = State::answered_elsewhere});
+  EXPECT_EQ(finding.rivals.at(0).state, State::done);
+  owner.flush();
+  EXPECT_EQ(updates, 3 + 3) << "its own release, and that outcome";
 }
 
 TEST_F(OneClaim, ExpectsAnAnswerThatASilentVoterMayHave) {
@@ -259,7 +276,7 @@ TEST(Outbox, SendsABacklogOnlyAsFastAsItIsStored) {
   size_t updates = 0;
   for (std::uint64_t batches = 0, stored = 0; updates < 100;) {
     size_t bytes = 0;
-    outbox.flush(1, [&](std::string_view batch) {
+    outbox.flush(1, 32 << 20, [&](std::string_view batch) {
       ++batches;
       bytes += batch.size();
       updates += count_in(batch, Request::update);
@@ -292,6 +309,31 @@ TEST(Owner, HoldsClaimsBackFromSilentVotersAndStillEndsThemAll) {
   owner.flush();
   EXPECT_LT(asked, kClaims / 4);
   EXPECT_EQ(ended, kClaims);
+}
+
+TEST(Owner, SendsAFullBatchAtOnceAndGathersASmallerOne) {
+  std::vector<size_t> batches;
+  Owner owner(1,
+              {[](NodeId) { return true; },
+               [&](NodeId, std::string_view batch) { batches.push_back(count_in(batch, Request::claim)); }});
+  owner.set_layout(Layout(roster_with({{2}, {term_of(2, {0}, 1)}})));
+  for (int i = 0; i < 70; ++i) owner.claim(kClaim, "", [](const Finding&) {}, Instant{1h});
+  EXPECT_EQ(batches, (std::vector<size_t>{32, 32}));
+  owner.flush();
+  EXPECT_EQ(batches.back(), 6);
+}
+
+// Each would otherwise keep 2,048 before the voters: a million in all, or over 3 s of a voter's work.
+TEST(Throttle, LetsManyOwnersBackOffFromWhatEachHasInUse) {
+  Throttle throttle(80);
+  EXPECT_TRUE(throttle.allows_another(600));
+  throttle.on_slow(600, 1, 600);
+  EXPECT_FALSE(throttle.allows_another(300));
+  throttle.on_slow(300, 2, 700);
+  EXPECT_TRUE(throttle.allows_another(299)) << "that one was made before the cut";
+  for (std::uint64_t round = 1; round < 10; ++round) throttle.on_slow(300, 1000 * round, 1000 * round);
+  EXPECT_TRUE(throttle.allows_another(24));
+  EXPECT_FALSE(throttle.allows_another(25));
 }
 
 }  // namespace

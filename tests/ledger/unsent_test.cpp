@@ -41,11 +41,28 @@ TEST_F(UnsentAttempts, AreNotTakenFromARunThatMayYetSendThem) {
   EXPECT_TRUE(Unsent(file, 8).take_orphans().empty());
 }
 
+TEST_F(UnsentAttempts, OfEveryDeadShardPassToTheNextThatStartsAndOnlyToThat) {
+  std::optional<Unsent> dead(std::in_place, file, 8, 80);
+  std::optional<Unsent> also_dead(std::in_place, file, 9, 80);
+  dead->add(attempt(2));
+  also_dead->add(attempt(4095));
+  dead.reset();
+  also_dead.reset();
+
+  Unsent next(file, 10, 40);
+  std::map<std::uint64_t, std::uint64_t> numbers;
+  for (const Attempt& orphan : next.take_orphans()) numbers[orphan.owner_run] = orphan.number;
+  EXPECT_EQ(numbers, (decltype(numbers){{8, 2}, {9, 4095}}));
+  EXPECT_TRUE(Unsent(file, 11, 40).take_orphans().empty());
+  EXPECT_EQ(std::ranges::distance(std::filesystem::directory_iterator(memory.path())), 3);
+}
+
 TEST_F(UnsentAttempts, AreNotBelievedOfARestoredCopy) {
-  std::filesystem::copy_file(file, memory.path() / "backup");
+  const Path written = *std::filesystem::directory_iterator(memory.path());
+  std::filesystem::copy_file(written, memory.path() / "backup");
   first_run->remove(attempt(1));
   first_run.reset();
-  std::filesystem::rename(memory.path() / "backup", file);
+  std::filesystem::rename(memory.path() / "backup", written);
   EXPECT_TRUE(Unsent(file, 8).take_orphans().empty());
 }
 

@@ -87,6 +87,33 @@ class LoneVoter {
   std::uint64_t attempts_ = 0;
 };
 
+TEST(Voter, HoldsItsVotesWhileTheirCommitIsWrittenAndWithdrawsThemIfItFails) {
+  for (const bool fails : {false, true}) {
+    FakeStore disk;
+    Voter voter(kSelf, 1, disk, {});
+    const Instant now{1h};
+    voter.step({}, now);
+    const Term term{{1}, 1, {{kSelf, voter.status().run}}};
+    std::string batch = header_for(Kind::batch);
+    put(batch, BatchHead{7});
+    put_item(batch, {.number = 9, .stamp = term.number, .request = Request::claim});
+    EXPECT_TRUE(
+        voter.step({{kSelf, wrap(Kind::roster, roster_with({{}, {term}}))}, {kSelf, batch}}, now, true)
+            .empty());
+
+    if (fails) disk.failure = FakeStore::Failure::before_writing;
+    const Letters replies = voter.step({}, now);
+    ASSERT_EQ(replies.size(), 1);
+    std::string_view reply = unwrap(replies[0].bytes)->body;
+    const ReplyHead head = take<ReplyHead>(reply).value();
+    EXPECT_EQ(head.batch.id, 7);
+    EXPECT_EQ(head.voter_run == 0, fails);
+    const Vote vote = take<Vote>(reply).value();
+    EXPECT_EQ(vote.number, 9);
+    EXPECT_EQ(vote.kind, fails ? Vote::Kind::abstain : Vote::Kind::yes);
+  }
+}
+
 TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
   const TempDirectory folder;
   storage::LogStore disk(folder.path());

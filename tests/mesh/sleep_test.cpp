@@ -5,7 +5,7 @@
 namespace seawall::mesh {
 namespace {
 
-TEST(Switchboard, ANodeThatHasSleptThroughASessionDropsWhatWaitedForIt) {
+TEST(Transport, ANodeThatHasSleptThroughASessionDropsWhatWaitedForIt) {
   constexpr NodeId kGateway = config::node_id("gateway-0");
   SimulatedNetwork network({.sites = 1});
   std::vector<std::string> inbox;

@@ -99,6 +99,22 @@ TEST(Planner, BeatsStaticWithoutAMapOrCountersAndSoDoesTheOracle) {
   EXPECT_GT(*play("mission", PolicyName::oracle, smaller()).report.on_time, fixed);
 }
 
+TEST(Planner, GainsFromNeighboursThatFilterWhetherOrNotTheFloodIsPureTcp) {
+  for (const char* vectors : {"attack.vectors={udp=0.5,syn=0.5}", "attack.vectors={syn=1}"}) {
+    const auto misses = [&](const char* share) {
+      return 1 - *play("mission", PolicyName::planner, smaller({vectors, share, "sites.link_share=0.4"}))
+                      .report.on_time;
+    };
+    EXPECT_LT(misses("internet.flowspec_share=1"), 0.9 * misses("internet.flowspec_share=0")) << vectors;
+  }
+}
+
+TEST(Planner, BeatsStaticAgainstAnAttackerWhoAimsAndCutsNobodyOff) {
+  const Report report = play("aimed", PolicyName::planner).report;
+  EXPECT_GT(*report.on_time, *play("aimed", PolicyName::fixed).report.on_time + 0.1);
+  EXPECT_EQ(report.steering.networks_without_route, 0);
+}
+
 TEST(Planner, ASuccessorTakesOverFromALeaderKilledInMidPlanAndNothingChangesWithoutAQuorum) {
   const std::string mission =
       "peacetime_s = 0\n[internet]\nnetworks = 1000\n[sites]\ncount = 12\n[[attack]]\nstart_s = 2\nnetworks "
@@ -135,7 +151,7 @@ TEST(Peacetime, ExportsAPlanThatTheProductReads) {
   const Peacetime peacetime = run_peacetime(scenario, topology);
   const steering::State state = read_exported_plan(nlohmann::json::parse(peacetime.exported_plan),
                                                    steering::Layout(configured_sites(topology)), {});
-  EXPECT_NE(state.plan, steering::Levers(topology.links.size()));
+  EXPECT_NE(state.plan, steering::ExportActions(topology.links.size()));
   EXPECT_GT(state.clients.networks.size(), 300);
   for (size_t link = 0; link < state.plan.size(); ++link)
     EXPECT_EQ(to_announcement(state.plan[link]), peacetime.announcements[link]);
@@ -173,6 +189,15 @@ TEST(Keys, EachLimitBitesByItself) {
                           "sites.backhaul_shared=true", "sites.backhaul_loss=0.1"}) {
     EXPECT_LT(on_time(key), plain - 0.01) << key;
   }
+}
+
+TEST(Model, ALostMachineCostsItsSiteFilterCapacityAndNoRoute) {
+  const std::string mesh =
+      "duration_s = 60\nsites = { count = 1, machines = 2, capacity_mpps = 100 }\n"
+      "attack = [{ gbps = 100, mpps = 80, start_s = 0, ramp_s = 0 }]\n";
+  const Report lost = play_text(mesh + "event = [{ at_s = 10, do = 'kill', target = 'machine:0' }]");
+  EXPECT_LT(lost.on_time.value(), play_text(mesh).on_time.value() - 0.05);
+  EXPECT_EQ(lost.steering.changes, 0);
 }
 
 }  // namespace

@@ -2,19 +2,35 @@ rule_files: [../../packaging/monitoring/alerts.yml]
 evaluation_interval: 15s
 
 tests:
-  - name: An attack stands out from an hour of background noise
+  - name: Bots that are refused only inform, and clients that are refused or failed wake somebody
     interval: 15s
     input_series:
-      - series: seawall_filter_packets_total{outcome="dropped"}
-        values: 0+30000x240 7200000+3000000x40
+      - { series: 'seawall_attack_open{kind="bots"}', values: 0+0x8 1+0x40 }
+      - { series: 'seawall_service_requests_total{service="pay", outcome="answered"}', values: 0+1000x48 }
+      - { series: 'seawall_service_requests_total{service="pay", outcome="bot"}', values: 0+0x8 0+90000x40 }
+      - { series: 'seawall_service_requests_total{service="pay", outcome="refused"}', values: 0+1x28 28+100x20 }
+      - { series: 'seawall_service_requests_total{service="pay", outcome="failed"}', values: 0+1x28 28+100x20 }
     alert_rule_test:
-      - { eval_time: 59m, alertname: SeawallAttackBegan, exp_alerts: [] }
-      - eval_time: 61m
+      - { eval_time: 1m, alertname: SeawallAttackBegan, exp_alerts: [] }
+      - { eval_time: 7m, alertname: SeawallOriginsRefusing, exp_alerts: [] }
+      - { eval_time: 7m, alertname: SeawallRequestsFailing, exp_alerts: [] }
+      - eval_time: 3m
         alertname: SeawallAttackBegan
         exp_alerts:
-          - exp_labels: { severity: info }
+          - exp_labels: { severity: info, kind: bots }
             exp_annotations:
-              summary: The filters are turning away ten times their usual packets. Nothing needs doing unless another alert follows.
+              summary: An attack of the kind bots has begun. Nothing needs doing unless another alert follows. See `seawall attacks`.
+      - eval_time: 11m
+        alertname: SeawallOriginsRefusing
+        exp_alerts:
+          - exp_labels: { severity: critical, service: pay }
+            exp_annotations:
+              summary: Clients are refused for want of room at the origins. See `seawall status`.
+      - eval_time: 11m
+        alertname: SeawallRequestsFailing
+        exp_alerts:
+          - exp_labels: { severity: critical, service: pay }
+            exp_annotations: { summary: Over 5% of requests to pay get a server error or no answer. }
 
   - name: One controller's broken path is not a dead node, and no controller at all is an alarm
     interval: 1m

@@ -1,4 +1,4 @@
-#include "proxy/worker/arrival.hpp"
+#include "proxy/request/arrival.hpp"
 
 #include <gtest/gtest.h>
 

@@ -8,7 +8,7 @@
 #include "base/error.hpp"
 #include "base/process.hpp"
 #include "proxy/health.hpp"
-#include "proxy/io/certificates.hpp"
+#include "proxy/tls/certificates.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -134,8 +134,7 @@ class Certificates : public testing::Test {
 
   void trust(Rig& rig, const std::string& client_ca) {
     service.set_client_ca(client_ca);
-    service.set_ticket_key(std::string(proxy::kTicketKeyBytes, static_cast<char>(++reloads)));
-    rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, setup); });
+    rig.set_up(setup);
   }
 
   /// Whether the application is healthy after it has had that many checks.
@@ -162,7 +161,6 @@ class Certificates : public testing::Test {
   Application application;
   wire::Setup setup = plain_setup({application.endpoint()});
   wire::Service& service = *setup.mutable_services(0);
-  int reloads = 0;
 };
 
 TEST_F(Certificates, AreNotShownToAClientThatOffersOnlyCostlyGroups) {
@@ -282,6 +280,7 @@ TEST_F(Certificates, ARevocationReachesOpenAndResumedSessionsAndSparesTheOthers)
     ASSERT_FALSE(Client(pki).as("stolen", "middle").is_served_anew(rig));
     EXPECT_TRUE(good.is_served());
     EXPECT_FALSE(thief.is_served());
+    EXPECT_TRUE(good.is_served_anew(rig) && good.resumed());  // the thief's ticket can be opened too
     EXPECT_FALSE(thief.is_served_anew(rig));
   }
 }

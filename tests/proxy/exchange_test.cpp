@@ -1,4 +1,4 @@
-// HTTP through a real worker. Each test runs without TLS and with it.
+// HTTP through a real proxy. Each test runs without TLS and with it.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <linux/filter.h>
@@ -7,7 +7,7 @@
 #include <latch>
 
 #include "base/random.hpp"
-#include "proxy/worker/incoming_request.hpp"
+#include "proxy/request/incoming_request.hpp"
 #include "tests/proxy/worker_fixture.hpp"
 
 namespace seawall::test {
@@ -15,10 +15,9 @@ namespace {
 
 using proxy::Answer;
 using proxy::Io;
+using proxy::Query;
 using proxy::Refusal;
-using proxy::wire::Question;
-using proxy::wire::Report;
-using proxy::wire::Ruling;
+using proxy::Verdict;
 
 std::string get(std::string_view target, std::string_view fields = "") {
   return fmt::format("GET {} HTTP/1.1\r\nHost: pay.example\r\n{}\r\n", target, fields);
@@ -54,7 +53,9 @@ constexpr std::string_view kKey = "Idempotency-Key: \"k1\"\r\n";
 class Exchanges : public WorkerFixture {
  protected:
   void replay_from_now_on(const Report& report) {
-    rig.judge_with([=](const Question&, Ruling& ruling) { ruling.set_replay(report.answer()); });
+    rig.judge_with([=](const Query&) {
+      return Verdict{.kind = Verdict::Kind::replay, .stored_answer = report.answer.value()};
+    });
   }
 };
 
@@ -64,9 +65,9 @@ INSTANTIATE_TEST_SUITE_P(, Exchanges, testing::Bool(),
 TEST_P(Exchanges, OneConnectionCarriesManyRequests) {
   Peer client = connect();
   for (const char* target : {"/a", "/b", "/c"}) EXPECT_EQ(client.ask(get(target)).value().body, target);
-  const auto heard = rig.heard();
-  EXPECT_TRUE(heard.questions(0).first_on_connection());
-  EXPECT_FALSE(heard.questions(1).first_on_connection());
+  const auto queries = rig.queries();
+  EXPECT_TRUE(queries.at(0).is_first);
+  EXPECT_FALSE(queries.at(1).is_first);
 }
 
 TEST_P(Exchanges, TheApplicationLearnsTheTrueClientAndNothingForged) {
@@ -165,37 +166,30 @@ TEST_P(Exchanges, NothingBehindAnAmbiguousRequestReachesTheApplication) {
 }
 
 TEST_P(Exchanges, ARefusalLeavesNoReceiptAndTheConnectionGoesOn) {
-  rig.judge_with([](const Question& question, Ruling& ruling) {
-    ruling.set_proceed(true);
-    if (question.first_on_connection()) ruling.set_refusal(static_cast<int>(Refusal::slow_down));
-  });
+  rig.judge_with([](const Query& query) { return query.is_first ? refusal(Refusal::slow_down) : Verdict(); });
   Peer client = connect();
-  const auto refusal = client.ask(post("first") + post("second"));
-  EXPECT_EQ(refusal.value().head.status, 503);
-  EXPECT_EQ(field(refusal, "Retry-After"), "1");
+  const auto refused = client.ask(post("first") + post("second"));
+  EXPECT_EQ(refused.value().head.status, 503);
+  EXPECT_EQ(field(refused, "Retry-After"), "1");
   EXPECT_EQ(client.read_answer().value().body, "/second");
   EXPECT_EQ(application.receipts().size(), 1);
 }
 
 TEST_P(Exchanges, RequestsBehindOneThatWaitedInVainDoNotWaitAgain) {
-  rig.judge_with([](const Question& question, Ruling& ruling) {
-    ruling.set_proceed(true);
-    if (!question.first_on_connection()) return;
+  rig.judge_with([](const Query& query) {
+    if (!query.is_first) return Verdict();
     std::this_thread::sleep_for(1100ms);
-    ruling.set_refusal(static_cast<int>(Refusal::over_cap));
+    return refusal(Refusal::over_cap);
   });
   Peer client = connect();
   client.send(post("1") + post("2") + post("3"));
   for (int i = 0; i < 3; ++i) EXPECT_EQ(field(client.read_answer(), "Seawall-Status"), "over_cap");
-  EXPECT_EQ(rig.heard().questions_size(), 1);
+  EXPECT_EQ(rig.queries().size(), 1);
   EXPECT_TRUE(eventually([&] { return client.ask(post("4")).value().head.status == 200; }));
 }
 
 TEST_P(Exchanges, ARefusalThatMovesItsClientClosesAfterTheLastRequestBehindIt) {
-  rig.judge_with([](const Question& question, Ruling& ruling) {
-    ruling.set_refusal(static_cast<int>(Refusal::over_cap));
-    ruling.set_move_on(question.first_on_connection());
-  });
+  rig.judge_with([](const Query& query) { return refusal(Refusal::over_cap, query.is_first); });
   Peer client = connect();
   client.send(post("1") + post("2"));
   EXPECT_EQ(client.read_answer().value().head.find("Connection"), nullptr);
@@ -205,10 +199,9 @@ TEST_P(Exchanges, ARefusalThatMovesItsClientClosesAfterTheLastRequestBehindIt) {
 
 TEST_P(Exchanges, NothingIsCarriedOutBehindARefusalThatTheClientMayNotRead) {
   std::latch closed(1);
-  rig.judge_with([&](const Question& question, Ruling& ruling) {
+  rig.judge_with([&](const Query& query) {
     closed.wait();
-    ruling.set_proceed(true);
-    if (question.first_on_connection()) ruling.set_refusal(static_cast<int>(Refusal::slow_down));
+    return query.is_first ? refusal(Refusal::slow_down) : Verdict();
   });
   Peer client = connect();
   client.send(post("refused") + post("behind"));
@@ -220,19 +213,15 @@ TEST_P(Exchanges, NothingIsCarriedOutBehindARefusalThatTheClientMayNotRead) {
 }
 
 TEST_P(Exchanges, NothingIsCarriedOutBehindARefusalThatWasLostOnTheWay) {
-  rig.judge_with([](const Question& question, Ruling& ruling) {
-    ruling.set_proceed(true);
-    if (question.first_on_connection()) ruling.set_refusal(static_cast<int>(Refusal::over_cap));
-  });
+  rig.judge_with([](const Query& query) { return query.is_first ? refusal(Refusal::over_cap) : Verdict(); });
   Peer client = connect();
   sock_filter drop_all = BPF_STMT(BPF_RET | BPF_K, 0);
   const sock_fprog deafness{1, &drop_all};
   ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_ATTACH_FILTER, &deafness, sizeof deafness), 0);
   client.send(post("refused") + post("behind"));
-  ASSERT_TRUE(eventually([&] { return rig.heard().questions_size() > 0; }));
-  const int sweeps = rig.heard().counts_size();
-  ASSERT_TRUE(eventually(
-      [&] { return rig.heard().counts_size() >= sweeps + 3 * std::ssize(proxy::Counters().values); }));
+  ASSERT_TRUE(eventually([&] { return !rig.queries().empty(); }));
+  const size_t sweeps = rig.sweeps();
+  ASSERT_TRUE(eventually([&] { return rig.sweeps() >= sweeps + 3; }));
   EXPECT_EQ(application.connections(), 0);
 
   ASSERT_EQ(setsockopt(client.fd(), SOL_SOCKET, SO_DETACH_FILTER, &deafness, sizeof deafness), 0);
@@ -248,7 +237,7 @@ TEST_P(Exchanges, AfterAnUnknownOutcomeNothingIsResentAndNothingOvertakes) {
   client.ask(post("warm"));
   EXPECT_EQ(field(client.ask(get("/lost") + post("behind")), "Seawall-Status"), "outcome_unknown");
   EXPECT_EQ(client.read_to_end(), Io::closed);
-  EXPECT_EQ(rig.await_reports(2)[1].outcome(), Report::LOST);
+  EXPECT_EQ(rig.await_reports(2)[1].outcome, Report::Outcome::lost);
   EXPECT_EQ(application.receipts().size(), 2);
 }
 
@@ -270,16 +259,16 @@ TEST_P(Exchanges, AConnectionThatTheApplicationClosedIsNotUsedAgain) {
 TEST_P(Exchanges, WithNoApplicationTheKeyIsNotUsedUp) {
   application.stop();
   EXPECT_EQ(field(connect().ask(post("x", kKey)), "Seawall-Status"), "no_application");
-  EXPECT_EQ(rig.await_reports(1)[0].outcome(), Report::UNSENT);
+  EXPECT_EQ(rig.await_reports(1)[0].outcome, Report::Outcome::unsent);
 }
 
 TEST_P(Exchanges, ASilentApplicationTimesOut) {
   auto hurried = setup();
   hurried.set_application_timeout_s(0.1);
-  rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, hurried); });
+  rig.set_up(hurried);
   application.handle([](Peer&, const Answer&) { return true; });
   EXPECT_EQ(connect().ask(get("/")).value().head.status, 504);
-  EXPECT_EQ(rig.await_reports(1)[0].outcome(), Report::WATCHED);
+  EXPECT_EQ(rig.await_reports(1)[0].outcome, Report::Outcome::watched);
 }
 
 TEST_P(Exchanges, ACutAnswerNeverPassesAsWhole) {
@@ -335,7 +324,7 @@ TEST_P(Exchanges, AnAnswerIsStoredEvenIfItsClientHasLeftAndIsReplayed) {
   EXPECT_EQ(field(copy, "Charge"), "7");
   EXPECT_EQ(field(copy, "Idempotent-Replayed"), "true");
   EXPECT_EQ(application.receipts().size(), 1);
-  EXPECT_EQ(rig.heard().questions(0).keyed().key(), "k1");
+  EXPECT_EQ(rig.queries().at(0).keyed->key, "k1");
 }
 
 TEST_P(Exchanges, ARepeatOfALongBodyIsComparedToItsLastByte) {
@@ -349,8 +338,8 @@ TEST_P(Exchanges, ARepeatOfALongBodyIsComparedToItsLastByte) {
   EXPECT_EQ(client.ask(head + chunked(body, 999)).value().body, "kept");
   body.back() ^= 1;
   EXPECT_EQ(client.ask(post(body, kKey)).value().head.status, 422);
-  const auto heard = rig.heard();
-  EXPECT_EQ(heard.questions(0).keyed().body_digest(), heard.questions(1).keyed().body_digest());
+  const auto queries = rig.queries();
+  EXPECT_EQ(queries.at(0).keyed->body_digest, queries.at(1).keyed->body_digest);
 }
 
 TEST_P(Exchanges, AnAnswerTooLongToStoreStillReachesItsClient) {
@@ -358,8 +347,8 @@ TEST_P(Exchanges, AnAnswerTooLongToStoreStillReachesItsClient) {
   application.handle([&](Peer& peer, const Answer&) { return peer.send(answer_text(200, body)); });
   EXPECT_TRUE(connect().ask(post("x", kKey)).value().body == body);
   const Report report = rig.await_reports(1)[0];
-  EXPECT_EQ(report.outcome(), Report::ANSWERED);
-  EXPECT_FALSE(report.has_answer());
+  EXPECT_EQ(report.outcome, Report::Outcome::answered);
+  EXPECT_FALSE(report.answer);
 }
 
 TEST_P(Exchanges, ALongPageIsMaskedThroughout) {

@@ -8,9 +8,14 @@
 namespace seawall::proxy {
 namespace {
 
+struct NoAdmitter final : Admitter {
+  std::unique_ptr<Ticket> new_ticket() override { return nullptr; }
+  std::unique_ptr<Ticket> claim_early(std::string_view, Keyed) override { return nullptr; }
+} no_admitter;
+
 TEST(HeldBytes, OneSourcesAnswersLeaveRoomToHoldAndDecodeThoseOfOthers) {
   constexpr auto kByChoice = HeldBytes::Need::can_do_without;
-  Context context;
+  Context context{no_admitter};
   const IpAddress hog = IpAddress::from_v4(1);
   const IpAddress other = IpAddress::from_v4(2);
   std::deque<HeldBytes> answers;
@@ -24,7 +29,7 @@ TEST(HeldBytes, OneSourcesAnswersLeaveRoomToHoldAndDecodeThoseOfOthers) {
 }
 
 TEST(HeldBytes, OneSourcesSmallBodiesLeaveRoomToOthers) {
-  Context context;
+  Context context{no_admitter};
   const IpAddress hog = IpAddress::from_v4(1);
   const IpAddress other = IpAddress::from_v4(2);
   std::deque<HeldBytes> bodies;
@@ -39,7 +44,7 @@ TEST(HeldBytes, OneSourcesSmallBodiesLeaveRoomToOthers) {
 }
 
 TEST(HeldBytes, ASourceThatIsRefusedLargeBodiesMayStillSendSmallOnes) {
-  Context context;
+  Context context{no_admitter};
   const IpAddress hog = IpAddress::from_v4(1);
   std::deque<HeldBytes> bodies;
   while (bodies.emplace_back(context, hog).grow_to(250'000)) continue;
@@ -47,7 +52,7 @@ TEST(HeldBytes, ASourceThatIsRefusedLargeBodiesMayStillSendSmallOnes) {
 }
 
 TEST(HeldBytes, OneSourcesStreamsThatBeginTogetherLeaveRoomForTheDecodersOfOthers) {
-  Context context;
+  Context context{no_admitter};
   const IpAddress hog = IpAddress::from_v4(1);
   Head head;
   head.set("Content-Encoding", "br");
@@ -62,6 +67,68 @@ TEST(HeldBytes, OneSourcesStreamsThatBeginTogetherLeaveRoomForTheDecodersOfOther
   while (!windows.empty() && !DecoderMemory(context, other).admits(head)) windows.pop_back();
   test::OpenBug bug("a window is counted only once it has grown");
   bug.expect_at_most("streams that must end first", streams.size() - windows.size(), 0, 2);
+}
+
+class SharedBudgets : public testing::Test {
+ protected:
+  static constexpr size_t kShards = 11;
+
+  SharedBudgets() {
+    for (size_t index = 0; index < kShards; ++index) start(index);
+  }
+
+  Context& start(size_t index) {
+    Context& shard = shards.emplace_back(no_admitter);
+    shard.usage.join(UniqueFd(dup(memory.fd())), index);
+    return shard;
+  }
+
+  /// How many bodies of that size one source gets, with connections to every shard.
+  size_t fill(size_t bytes, HeldBytes::Need need = HeldBytes::Need::must_hold) {
+    while (bodies.emplace_back(shards[bodies.size() % kShards], hog).grow_to(bytes, need)) continue;
+    bodies.pop_back();
+    return bodies.size();
+  }
+
+  const IpAddress hog = IpAddress::from_v4(1);
+  const IpAddress other = IpAddress::from_v4(2);
+  ipc::SharedMemory memory = Usage::make_memory();
+  std::deque<Context> shards;
+  std::deque<HeldBytes> bodies;
+};
+
+TEST_F(SharedBudgets, AllShardsTogetherHoldWhatOneMayHoldAlone) {
+  EXPECT_TRUE(HeldBytes(shards[3], hog).grow_to(256 << 20));
+  EXPECT_EQ(fill(1 << 20), 256);
+  for (Context& shard : shards) EXPECT_TRUE(HeldBytes(shard, other).grow_to(8 << 20));
+}
+
+TEST_F(SharedBudgets, ASourceGainsNothingBySpreadingOverTheShards) {
+  EXPECT_EQ(fill(1 << 20, HeldBytes::Need::can_do_without), 64);
+  for (Context& shard : shards) {
+    EXPECT_TRUE(DecoderMemory::is_short(shard, hog));
+    EXPECT_FALSE(DecoderMemory::is_short(shard, other));
+  }
+  bodies.clear();
+  EXPECT_LT(fill(30'000) * 30'000, 70 << 20);
+}
+
+TEST_F(SharedBudgets, WhatADeadShardHeldComesFreeWithItsSuccessor) {
+  ASSERT_TRUE(bodies.emplace_back(shards[2], hog).grow_to(200 << 20));
+  ASSERT_TRUE(shards[2].usage.try_take(Usage::kLastRoom, 1));
+  EXPECT_TRUE(DecoderMemory::is_short(shards[0], hog));
+  EXPECT_FALSE(shards[0].usage.try_take(Usage::kLastRoom, 1));
+  start(2);
+  EXPECT_FALSE(DecoderMemory::is_short(shards[0], hog));
+  EXPECT_EQ(shards[0].usage.total(hog), 0);
+  EXPECT_TRUE(shards[0].usage.try_take(Usage::kLastRoom, 1));
+}
+
+TEST_F(SharedBudgets, EightFarRangesSkipAtOnce) {
+  EXPECT_EQ(std::ranges::count_if(shards, [](Context& shard) { return shard.far_ranges.begin_skipping(); }),
+            8);
+  shards[0].far_ranges.end_skipping();
+  EXPECT_TRUE(shards[10].far_ranges.begin_skipping());
 }
 
 }  // namespace

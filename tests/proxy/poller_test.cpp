@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <algorithm>
+#include <deque>
 
 namespace seawall::proxy {
 namespace {
@@ -22,8 +23,7 @@ TEST(Poller, WorkInHandGoesAheadOfABacklogOfNewWorkAndNoneIsLost) {
   Poller poller;
   std::vector<const Source*> heard;
   std::deque<Source> clients;
-  for (int i = 0; i < 200; ++i)
-    poller.rank(clients.emplace_back(poller, heard).fd.get(), Poller::Rank::request);
+  for (int i = 0; i < 200; ++i) poller.rank(clients.emplace_back(poller, heard), Poller::Rank::request);
   poller.poll({});
   const size_t first_turn = heard.size();
   ASSERT_LT(first_turn, 100);
@@ -37,13 +37,20 @@ TEST(Poller, WorkInHandGoesAheadOfABacklogOfNewWorkAndNoneIsLost) {
   for (size_t i = 0; i < heard.size(); ++i) EXPECT_EQ(heard[i], &clients[i]);
 }
 
+TEST(Poller, IsNotBehindForHavingBeenIdle) {
+  Poller poller;
+  poller.poll({});
+  const Instant later = Clock::now();
+  EXPECT_GE(poller.behind_since(), later);
+}
+
 /// A worker whose clock moves only by its work.
 class BusyPoller : public testing::Test {
  protected:
   struct Client final : Poller::Listener {
     Client(BusyPoller& owner, Poller::Rank rank, Duration its_cost) : worker(owner), cost(its_cost) {
       EXPECT_TRUE(worker.poller.add(fd.get(), *this));
-      worker.poller.rank(fd.get(), rank);
+      worker.poller.rank(*this, rank);
     }
     void on_ready(std::uint32_t) override { served = worker.now += cost; }
     void on_overdue() override { refused = worker.now; }
@@ -84,6 +91,12 @@ TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideABacklogOfRequests) {
   add(200, Poller::Rank::request, 1ms);
   add(50, Poller::Rank::handshake, 1ms);
   finish();
+  EXPECT_LT(clients.back().served.value() - start, 220ms);
+}
+
+TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideWorkBetweenPolls) {
+  add(50, Poller::Rank::handshake, 1ms);
+  for (; served() < 50; now += 30ms) poller.poll({});
   EXPECT_LT(clients.back().served.value() - start, 220ms);
 }
 

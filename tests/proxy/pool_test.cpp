@@ -1,8 +1,10 @@
-// What becomes of a real worker's connections to the application, and what it reports about their requests.
+// What becomes of a real proxy's connections to the application, and what it reports about their requests.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <future>
 #include <latch>
@@ -14,7 +16,6 @@ namespace {
 
 using proxy::Answer;
 using proxy::Io;
-using proxy::wire::Report;
 using testing::ElementsAre;
 
 std::string request(std::string_view method, std::string_view body = "", std::string_view fields = "") {
@@ -27,7 +28,7 @@ class Pools : public testing::Test {
   void reconfigure(const std::function<void(proxy::wire::Setup&)>& change) {
     auto setup = plain_setup({application.endpoint()});
     change(setup);
-    rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, setup); });
+    rig.set_up(setup);
   }
 
   void ask_to_confirm() {
@@ -38,12 +39,12 @@ class Pools : public testing::Test {
     return rig.connect().ask(request(method, "pay")).value().head.status;
   }
 
-  void tell_of_trial() {
+  void tell_of_trial(Instant at = Clock::now()) {
     proxy::wire::BodyTrial trial;
     trial.set_service("pay");
     trial.set_application(application.endpoint().to_string());
-    if (passes_trials) trial.set_passed_at_ns(Clock::now().time_since_epoch().count());
-    rig.with_crew([&](proxy::Crew& crew) { crew.tell_of_trial(trial); });
+    if (passes_trials) trial.set_passed_at_ns(at.time_since_epoch().count());
+    rig.with_server([&](proxy::Server& server) { server.on_trial(trial); });
   }
 
   /// Whether a payment gets the connection on which `asked` got `answer`.
@@ -65,10 +66,9 @@ class Pools : public testing::Test {
   }
 
   std::vector<Report::Outcome> outcomes(size_t count) {
-    EXPECT_TRUE(eventually([&] { return std::cmp_greater_equal(rig.heard().reports_size(), count); }));
+    EXPECT_TRUE(eventually([&] { return rig.all_reports().size() >= count; }));
     std::vector<Report::Outcome> all;
-    const auto heard = rig.heard();
-    for (const Report& report : heard.reports()) all.push_back(report.outcome());
+    for (const Report& report : rig.all_reports()) all.push_back(report.outcome);
     return all;
   }
 
@@ -115,6 +115,20 @@ TEST_F(Pools, AReloadPutsNoServerOnTrialAgain) {
   ASSERT_TRUE(is_reused_after(request("GET"), answer_text(200, "")));
   reconfigure([](auto&) {});
   EXPECT_TRUE(rig.connect().ask(request("GET")));
+  EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().body, "same");
+}
+
+TEST_F(Pools, APassSurvivesWhenItsNameGainsAnAddress) {
+  ASSERT_TRUE(is_reused_after(request("POST", "body"), answer_text(200, "")));
+  tell_of_trial(Clock::now() + 1min);  // so that no pause of this test's outdates it
+  Application added;
+  proxy::wire::Conditions conditions;
+  auto& unchecked = *conditions.add_sick_applications();
+  unchecked.set_service("pay");
+  unchecked.set_endpoint(added.endpoint().to_string());
+  rig.with_server([&](proxy::Server& server) { server.set_conditions(conditions); });
+  rig.set_up(plain_setup({added.endpoint(), application.endpoint()}));
+  EXPECT_TRUE(rig.connect().ask(request("POST", "body")));
   EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().body, "same");
 }
 
@@ -185,7 +199,19 @@ TEST_F(Pools, AnAcceptedUploadArrivesWholeAtASlowReader) {
   }
 }
 
-TEST_F(Pools, AWorkersDeathResetsARequestThatIsOnItsWay) {
+TEST(PoolOfAProcess, AWorkersDeathResetsARequestThatIsOnItsWay) {
+  auto [client, socket] = connected_pair();
+  auto [orders, to_worker] = connected_pair();
+  const pid_t worker = fork();  // while there is no other thread
+  ASSERT_GE(worker, 0);
+  if (worker == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    orders.receive();
+    Rig rig(plain_setup({Endpoint::parse(orders.input.view()).value()}));
+    rig.adopt(std::move(socket));
+    while (true) pause();
+  }
+  Application application;
   std::latch received(1);
   std::promise<Io> ended;
   application.handle_raw([&](Peer& peer) {
@@ -193,14 +219,14 @@ TEST_F(Pools, AWorkersDeathResetsARequestThatIsOnItsWay) {
     received.count_down();
     ended.set_value(peer.read_to_end());
   });
-  Peer client = rig.connect();
+  Peer(std::move(to_worker)).send(application.endpoint().to_string());
   client.send(request("PUT", std::string(600'000, 'x')).substr(0, 400'000));
   received.wait();
-  rig.expected_deaths = 1;
-  rig.with_crew([](proxy::Crew& crew) { return kill(crew.pids().at(0), SIGKILL); });
+  kill(worker, SIGKILL);
   EXPECT_EQ(ended.get_future().get(), Io::failed);
-  EXPECT_TRUE(
-      eventually([&] { return rig.with_crew([](proxy::Crew& crew) { return crew.deaths(); }) == 1; }));
+  int status = 0;
+  EXPECT_EQ(waitpid(worker, &status, 0), worker);
+  EXPECT_EQ(WTERMSIG(status), SIGKILL);
 }
 
 TEST_F(Pools, A100IsReportedLongBeforeTheAnswer) {
@@ -213,7 +239,7 @@ TEST_F(Pools, A100IsReportedLongBeforeTheAnswer) {
   });
   Peer client = rig.connect();
   client.send(request("POST", "pay"));
-  EXPECT_THAT(outcomes(1), ElementsAre(Report::CONTINUED));
+  EXPECT_THAT(outcomes(1), ElementsAre(Report::Outcome::continued));
   reported.count_down();
   EXPECT_EQ(client.read_answer().value().body, "paid");
 }
@@ -245,9 +271,9 @@ TEST_F(Pools, ARequestThatTimedOutIsWatchedUntilItsApplicationWakes) {
   application.freeze();
   EXPECT_EQ(rig.connect().ask(request("POST", "pay")).value().head.status, 504);
   std::this_thread::sleep_for(1s);
-  EXPECT_THAT(outcomes(1), ElementsAre(Report::WATCHED));
+  EXPECT_THAT(outcomes(1), ElementsAre(Report::Outcome::watched));
   application.thaw();
-  EXPECT_THAT(outcomes(2), ElementsAre(Report::WATCHED, Report::RECEIVED));
+  EXPECT_THAT(outcomes(2), ElementsAre(Report::Outcome::watched, Report::Outcome::received));
 }
 
 TEST_F(Pools, NoRequestHasTheExpectationUnlessItsServiceAsksForIt) {

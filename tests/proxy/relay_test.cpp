@@ -69,9 +69,7 @@ class Relays : public WorkerFixture {
     return connect().ask(asked).value();
   }
 
-  void reconfigure(const proxy::wire::Setup& changed) {
-    rig.with_crew([&](proxy::Crew& crew) { crew.reconfigure({1, 1000}, changed); });
-  }
+  void reconfigure(const proxy::wire::Setup& changed) { rig.set_up(changed); }
 
   /// Has the application send the next event only once the client has read the last.
   Answer streamed(std::string_view coding, const std::vector<std::string>& events, const std::string& asked) {
@@ -200,7 +198,7 @@ TEST_P(Relays, AKeyedEventStreamStreamsAndIsStored) {
   const std::string asked = request("POST /", "Idempotency-Key: k\r\nContent-Length: 0\r\n");
   EXPECT_EQ(streamed("identity", {"data: 1\n", "data: 10.20.1.23\n"}, asked).body,
             "data: 1\ndata: 0.0.0.0\n");
-  EXPECT_THAT(rig.await_reports(1)[0].answer(), testing::HasSubstr("data: 1\ndata: 0.0.0.0\n"));
+  EXPECT_THAT(rig.await_reports(1)[0].answer.value(), testing::HasSubstr("data: 1\ndata: 0.0.0.0\n"));
 }
 
 TEST_P(Relays, AKeyedStreamIsReadToItsEndAfterItsClientHasLeft) {
@@ -216,7 +214,7 @@ TEST_P(Relays, AKeyedStreamIsReadToItsEndAfterItsClientHasLeft) {
   client.receive();
   client.reset();
   left.set_value();
-  EXPECT_TRUE(rig.await_reports(1)[0].answer().find("charged\n") != std::string::npos);
+  EXPECT_TRUE(rig.await_reports(1)[0].answer.value().find("charged\n") != std::string::npos);
 }
 
 TEST_P(Relays, AnAnswerThatCannotBeSearchedIsWithheld) {

@@ -1,4 +1,4 @@
-// What a real worker makes of a stored answer, and what answers may take of its memory.
+// What a real proxy makes of a stored answer, and what answers may take of its memory.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -27,8 +27,7 @@ std::string field(const Answer& answer, std::string_view name) {
 class OneWorker : public testing::Test {
  protected:
   size_t resident_mib() {
-    const std::string status =
-        read_file(fmt::format("/proc/{}/status", rig.with_crew([](auto& crew) { return crew.pids()[0]; })));
+    const std::string status = read_file("/proc/self/status");
     return std::stoul(status.substr(status.find("VmRSS:") + 6)) >> 10;
   }
 
@@ -47,8 +46,9 @@ class Replays : public OneWorker {
  protected:
   void store(std::vector<Field> fields, std::string body, std::vector<Field> trailers = {}) {
     const Answer answer{{.status = 200, .fields = std::move(fields)}, std::move(body), std::move(trailers)};
-    rig.judge_with([bytes = proxy::encode_stored(&answer, std::nullopt).value()](
-                       const auto&, proxy::wire::Ruling& ruling) { ruling.set_replay(bytes); });
+    rig.judge_with([bytes = proxy::encode_stored(&answer, std::nullopt).value()](const auto&) {
+      return proxy::Verdict{.kind = proxy::Verdict::Kind::replay, .stored_answer = bytes};
+    });
   }
 
   Answer read_with(std::string_view accepted, std::string_view coding, std::string body) {

@@ -20,9 +20,14 @@ TEST(Stream, AnErrorLeftByAnotherConnectionDoesNotEndThisOne) {
   Stream stream(poller, std::move(ends.second), context.new_session());
   auto client =
       std::async(std::launch::async, [&] { return ends.first.connect_tls() && ends.first.send("a"); });
+  Fiber fiber;
+  stream.attach(&fiber);
+  Task<Io> handshake = stream.handshake(Fiber::kNever);
+  handshake.start();
   ASSERT_TRUE(test::eventually([&] {
+    ERR_raise(ERR_LIB_X509, ERR_R_INTERNAL_ERROR);
     poller.poll(1ms);
-    return stream.try_receive() == Io::done;
+    return !stream.input.empty() || stream.try_receive() == Io::done;
   }));
   ASSERT_TRUE(client.get());
 

@@ -1,4 +1,4 @@
-// One worker in front of one application, for tests that run without TLS and with it.
+// One proxy in front of one application, for tests that run without TLS and with it.
 #pragma once
 
 #include <gtest/gtest.h>

@@ -1,5 +1,2 @@
 pkg_check_modules(brotli_encoder REQUIRED IMPORTED_TARGET libbrotlienc)
 seawall_library(proxy_support proxy test_support PkgConfig::brotli_encoder)
-add_executable(test-worker main.cpp)
-target_link_libraries(test-worker PRIVATE proxy)
-add_dependencies(proxy_support test-worker)

@@ -34,7 +34,7 @@ Peer::Peer(UniqueFd socket) : socket_(std::move(socket)) {
   setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
 }
 
-bool Peer::connect_tls(const Identity* own) {
+bool Peer::connect_tls(const Identity* own, const std::string& server_name) {
   const std::unique_ptr<SSL_CTX, proxy::TlsDeleter> context(SSL_CTX_new(TLS_client_method()));
   if (own != nullptr) {
     const TempDirectory folder;
@@ -45,6 +45,7 @@ bool Peer::connect_tls(const Identity* own) {
   }
   tls_.reset(SSL_new(context.get()));
   SSL_set1_groups_list(tls_.get(), "X25519");  // as browsers and SDKs offer
+  if (!server_name.empty()) SSL_set_tlsext_host_name(tls_.get(), server_name.c_str());
   SSL_set_fd(tls_.get(), fd());
   return SSL_connect(tls_.get()) == 1;
 }
@@ -57,7 +58,9 @@ bool Peer::accept_tls(const Identity& own) {
 }
 
 std::string Peer::peer_subject() const {
-  return proxy::client_certificate(tls_.get()).value().subject;
+  std::array<char, 256> text{};
+  X509_NAME_oneline(X509_get_subject_name(SSL_get0_peer_certificate(tls_.get())), text.data(), text.size());
+  return &text[1];  // after a slash
 }
 
 bool Peer::send(std::string_view bytes) {

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
-#include "tests/support/paths.hpp"
+#include <csignal>
+
+#include "proxy/io/socket_transport.hpp"
 
 namespace seawall::test {
 
@@ -28,33 +30,72 @@ void use_tls(wire::Setup& setup, const Identity& identity) {
   service.set_ticket_key(std::string(proxy::kTicketKeyBytes, 't'));
 }
 
-Rig::Rig(const wire::Setup& setup, proxy::Crew::Size size)
-    : judge_([](const wire::Question&, wire::Ruling& ruling) { ruling.set_proceed(true); }) {
-  crew_.emplace(loop_, std::vector<std::string>{program_path("test-worker")}, size, setup,
-                proxy::Crew::Handlers{.on_message = std::bind_front(&Rig::on_message, this),
-                                      .on_death = [](proxy::WorkerId) {},
-                                      .on_closed = [](std::uint64_t) {}});
+class Rig::JudgedTicket final : public proxy::Ticket {
+ public:
+  explicit JudgedTicket(Rig& rig) : Ticket(rig.decided), rig_(rig) {}
+  ~JudgedTicket() override { report({was_sent_ ? Report::Outcome::lost : Report::Outcome::unsent}); }
+
+  void mark_sent(const Endpoint&) override { was_sent_ = true; }
+  void report_uploaded() override {}
+  void report_silence(const std::optional<Endpoint>&) override {}
+  void leave_key_unused(int) override {}
+  void report_continued() override { report_read(Report::Outcome::continued); }
+  void report_received() override { report_read(Report::Outcome::received); }
+  [[nodiscard]] bool is_known_read() const override { return is_known_read_; }
+  std::function<void(bool)> report_watched() override {
+    report({Report::Outcome::watched});
+    return [&reports = rig_.reports_](bool is_settled) {
+      reports.push_back({is_settled ? Report::Outcome::received : Report::Outcome::lost});
+    };
+  }
+  void report_answered(int, std::optional<std::string> stored) override {
+    is_known_read_ = true;
+    report({Report::Outcome::answered, std::move(stored)});
+  }
+
+ private:
+  // The verdict comes in a later turn, as the ledger's would.
+  void consider(proxy::Query query) override {
+    rig_.queries_.push_back(query);
+    post(rig_.loop_, lifetime_.guard([this, query = std::move(query)] {
+      proxy::Verdict verdict =
+          query.found_no_application ? refusal(proxy::Refusal::no_application, true) : rig_.judge_(query);
+      owes_report_ = verdict.kind == proxy::Verdict::Kind::forward;
+      decide(std::move(verdict));
+    }));
+  }
+
+  void report_read(Report::Outcome outcome) {
+    if (owes_report_ && !std::exchange(is_known_read_, true)) rig_.reports_.push_back({outcome});
+  }
+
+  void report(Report report) {
+    if (std::exchange(owes_report_, false)) rig_.reports_.push_back(std::move(report));
+  }
+
+  Rig& rig_;
+  bool owes_report_ = false;
+  bool was_sent_ = false;
+  bool is_known_read_ = false;
+  Lifetime lifetime_;
+};
+
+Rig::Rig(const wire::Setup& setup) {
+  std::signal(SIGPIPE, SIG_IGN);
+  server_.emplace(
+      loop_, static_cast<Admitter&>(*this),
+      proxy::Server::Handlers{.on_closed = [](std::uint64_t) {}, .on_sweep = [this](Instant) { ++sweeps_; }});
+  server_->set_up(setup);
   thread_ = std::jthread([this] { loop_.run(); });
 }
 
 Rig::~Rig() {
   loop_.stop();
   thread_.join();
-  EXPECT_EQ(crew_->deaths(), expected_deaths);
 }
 
-void Rig::on_message(proxy::WorkerId worker, const wire::FromWorker& message) {
-  heard_.MergeFrom(message);
-  for (const wire::Question& question : message.questions()) {
-    wire::Ruling& ruling = *crew_->outbox(worker)->add_rulings();
-    ruling.set_ticket(question.ticket());
-    if (question.found_no_application()) {
-      ruling.set_refusal(static_cast<std::uint32_t>(proxy::Refusal::no_application));
-      ruling.set_move_on(true);
-    } else {
-      judge_(question, ruling);
-    }
-  }
+std::unique_ptr<proxy::Ticket> Rig::new_ticket() {
+  return std::make_unique<JudgedTicket>(*this);
 }
 
 Peer Rig::connect() {
@@ -65,26 +106,38 @@ Peer Rig::connect() {
 
 void Rig::adopt(UniqueFd socket) {
   fcntl(socket.get(), F_SETFL, O_NONBLOCK);
-  with_crew([&](proxy::Crew& crew) {
-    crew.adopt(next_connection_++, "pay", *IpAddress::parse(kClientAddress), std::move(socket));
+  with_server([&](proxy::Server& server) {
+    server.adopt(next_connection_++, "pay", {*IpAddress::parse(kClientAddress), kClientPort},
+                 std::make_unique<proxy::SocketTransport>(server.poller(), std::move(socket)));
   });
 }
 
 void Rig::judge_with(Judge judge) {
-  with_crew([&](proxy::Crew&) { judge_ = std::move(judge); });
+  with_server([&](proxy::Server&) { judge_ = std::move(judge); });
 }
 
-wire::FromWorker Rig::heard() {
-  return with_crew([&](proxy::Crew&) { return heard_; });
+void Rig::set_up(const wire::Setup& setup) {
+  with_server([&](proxy::Server& server) { server.set_up(setup); });
 }
 
-std::vector<wire::Report> Rig::await_reports(size_t count) {
-  std::vector<wire::Report> reports;
+std::vector<proxy::Query> Rig::queries() {
+  return with_server([&](proxy::Server&) { return queries_; });
+}
+
+size_t Rig::sweeps() {
+  return with_server([&](proxy::Server&) { return sweeps_; });
+}
+
+std::vector<Report> Rig::all_reports() {
+  return with_server([&](proxy::Server&) { return reports_; });
+}
+
+std::vector<Report> Rig::await_reports(size_t count) {
+  std::vector<Report> reports;
   EXPECT_TRUE(eventually([&] {
-    const wire::FromWorker all = heard();
-    reports.assign(all.reports().begin(), all.reports().end());
-    std::erase_if(reports, [](const wire::Report& report) {
-      return report.outcome() == wire::Report::RECEIVED || report.outcome() == wire::Report::CONTINUED;
+    reports = all_reports();
+    std::erase_if(reports, [](const Report& report) {
+      return report.outcome == Report::Outcome::received || report.outcome == Report::Outcome::continued;
     });
     return reports.size() >= count;
   }));

@@ -117,7 +117,7 @@ void Simulation::start_controller(const std::string& name, mesh::Mesh& mesh) {
 void Simulation::kill(const std::string& nodes) {
   for (const std::string& name : names_of(nodes)) {
     dead_.insert(name);
-    network.start(name);  // Its new switchboard knows none of the old handlers, and is cut off.
+    network.start(name);  // Its new transport knows none of the old handlers, and is cut off.
     if (const auto gateway = gateways_.extract(name)) {
       gateway_disks_[name] =
           std::ranges::max(gateway_disks_[name], gateway.mapped()->received(), {}, &Stamp::version);

@@ -10,6 +10,7 @@
 
 #include "base/process.hpp"
 #include "rollout/gateway_end.hpp"
+#include "rollout/partners.hpp"
 #include "rollout/site_end.hpp"
 #include "rules/text.hpp"
 #include "tests/support/loopback_mesh.hpp"
@@ -67,7 +68,8 @@ class OperatorTest : public testing::Test {
   bool gateway_spares(std::string_view address) {
     std::promise<bool> answer;
     auto future = answer.get_future();
-    post(gateway_.loop(), [&] { answer.set_value(gateway_end_.protects(*IpAddress::parse(address))); });
+    post(gateway_.loop(),
+         [&] { answer.set_value(gateway_end_.partners().contains(*IpAddress::parse(address))); });
     return future.get();
   }
   void restart_controller() {

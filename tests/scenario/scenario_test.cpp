@@ -79,12 +79,12 @@ TEST(Scenario, ReadsAnyNumberOfMerchants) {
   EXPECT_EQ(parse("", {"merchants.count=2"}).merchants.at(0).count, 2);
 }
 
-TEST(Scenario, KeysThatCannotBePlayedYetMayStateTheirDefaults) {
-  EXPECT_EQ(
-      to_toml(parse("sites.machines = 1\n"
-                    "internet = { distant_damping_share = 0.0, flowspec_share = 0, flowspec_rules = 100 }\n"
-                    "attack = [{ aim_every_s = 0, reserve = 2.0 }]")),
-      to_toml(parse("[[attack]]")));
+TEST(Scenario, APickOfMachinesNamesSitesAndAnIndexAMachine) {
+  const Scenario scenario = parse(
+      "sites = { count = 4, machines = 3 }\n"
+      "event = [{ at_s = 1, do = 'kill', target = ['machine:busiest*9', 'machine:11'] }]");
+  EXPECT_EQ(scenario.events.at(0).targets.at(0).count, 4);
+  EXPECT_EQ(scenario.events.at(0).targets.at(1).index, 11);
 }
 
 TEST(Scenario, VectorsAreReplacedAsAWhole) {
@@ -129,9 +129,10 @@ TEST(Scenario, ErrorsNameTheLine) {
       {event("do = 'shift'\nshare = 0.1\ntarget = 'site:0'"), ":5: event.target is not a known key"},
       {event("do = 'slow'\ntarget = 'site:0'\nservice_ms = [1, 2]"), ":4: event.target must be an origin"},
       {event("do = 'remove'\ntarget = 'origin:0'"), ":4: event.target must be a gateway"},
-      {event("do = 'kill'\ntarget = 'machine:0'"), ":4: event.target names a machine, but the lab cannot"},
-      {"[sites]\nmachines = 3", ":2: sites.machines must be 1: the lab cannot play"},
-      {"[[attack]]\naim_every_s = 30", ":2: attack.aim_every_s must be 0: the lab cannot play"},
+      {event("do = 'kill'\ntarget = 'machine:60'"),
+       ":4: event.target names machine:60, but the machines are"},
+      {"[sites]\nmachines = 0", ":2: sites.machines must be"},
+      {"[[attack]]\nreserve = 0.5", ":2: attack.reserve must be from 1"},
       {"[[merchants]]\ncount = 0", ":2: merchants.count must be from 1"},
       {event("do = 'demand'"), "needs the key rps or connections"},
   };

@@ -8,8 +8,8 @@ namespace {
 constexpr Instant kNow = Instant(1h);
 const Announcements kWithdrawn = {{"polite", {.announced = false}}, {"plain", {.announced = false}}};
 
-config::Site site() {
-  config::Site made;
+config::Machine site() {
+  config::Machine made;
   made.neighbours = {{.name = "polite", .bgp = {.graceful_shutdown_s = 10}}, {.name = "plain"}};
   return made;
 }

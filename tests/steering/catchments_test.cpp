@@ -18,8 +18,9 @@ Worlds random_worlds(Random& random) {
   return worlds;
 }
 
-void expect_sums_of_senders(const Catchments& catchments, const Worlds& worlds, const Levers& levers) {
-  const Routes routes(worlds.graph, levers);
+void expect_sums_of_senders(const Catchments& catchments, const Worlds& worlds,
+                            const ExportActions& actions) {
+  const Routes routes(worlds.graph, actions);
   for (size_t world = 0; world < kLanes; ++world) {
     std::vector<std::pair<float, float>> expected(kRandomLinks + 1);
     for (const Sender& sender : worlds.senders) {
@@ -39,23 +40,23 @@ TEST(Catchments, AnySeriesOfPullsAndUndosEqualsRoutingEachSenderAfresh) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     Random random(seed);
     const Worlds worlds = random_worlds(random);
-    Levers levers(kRandomLinks);
-    Catchments catchments(worlds, levers);
+    ExportActions actions(kRandomLinks);
+    Catchments catchments(worlds, actions);
     for (int step = 0; step < 50; ++step) {
       SCOPED_TRACE(testing::Message() << "seed " << seed << ", step " << step);
-      Levers tried = levers;
-      std::vector<Pull> pulls;
+      ExportActions tried = actions;
+      std::vector<LinkAction> changes;
       for (size_t link = random.below(kRandomLinks); link < kRandomLinks; link += 1 + random.below(8)) {
-        tried[link] = static_cast<Lever>(random.below(kLeverCount));
-        pulls.emplace_back(link, tried[link]);
+        tried[link] = static_cast<ExportAction>(random.below(kActionCount));
+        changes.emplace_back(link, tried[link]);
       }
-      catchments.pull(pulls);
+      catchments.apply(changes);
       ASSERT_NO_FATAL_FAILURE(expect_sums_of_senders(catchments, worlds, tried));
       if (random.chance(0.5)) {
         catchments.undo();
       } else {
         catchments.keep();
-        levers = tried;
+        actions = tried;
       }
     }
   }

@@ -42,6 +42,25 @@ TEST(LoadMeter, OnlyPromptCountersShowThatAFullLinkLosesNothing) {
   }
 }
 
+TEST(LoadMeter, JunkAndCleanLoadAreCountedAsTheWholeIs) {
+  LoadMeter meter(small_mesh(1)[0]);
+  meter.measure({{}, {}}, kStart);
+  const LinkLoad load = meter.measure({{1000, 60'000, 100, 6000, 900, 54'000}, {}}, kStart + 1s)[0];
+  EXPECT_DOUBLE_EQ(load.junk_bits_per_s, 900 * 84 * 8);
+  EXPECT_DOUBLE_EQ(load.junk_bits_per_s + load.clean_bits_per_s, load.bits_per_s);
+}
+
+TEST(LoadMeter, AMachineKnowsFromItsShareThatItsSiteIsFull) {
+  LoadMeter meter(small_mesh(1)[0]);
+  const auto is_clipped_at_a_quarter = [&](size_t machines, Instant from) {
+    meter.share_with(machines);
+    meter.measure({{}, {}}, from);
+    return meter.measure({{.packets = 250'000, .bytes = 312'500'000}, {}}, from + 1s)[0].clipped;
+  };
+  EXPECT_TRUE(is_clipped_at_a_quarter(4, kStart));
+  EXPECT_FALSE(is_clipped_at_a_quarter(3, kStart + 2s));
+}
+
 TEST(LoadMeter, DiscardsCountAsOfferedAlsoWhenCountersWrap) {
   LoadMeter meter(small_mesh(1)[0]);
   meter.on_neighbour_counters(0, {.packets = UINT32_MAX - 49, .discards = 7}, kStart);

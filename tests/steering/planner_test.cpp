@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "steering/evidence/prepends.hpp"
 #include "steering/planner/trial.hpp"
 #include "tests/steering/small_mesh.hpp"
 
@@ -17,7 +18,7 @@ TEST(Search, WithdrawsAWholeChainOfTransitsThatEachTakeEverything) {
   std::vector<config::Site> sites = small_mesh(kSites);
   for (size_t site = 0; site < kSites; ++site) sites[site].neighbours[0].asn = 1000 + site;
   const auto layout = std::make_shared<Layout>(sites);
-  const Levers plain(2 * kSites);
+  const ExportActions plain(2 * kSites);
   Situation situation{.layout = layout, .now = kNow, .history = History(plain, kNow), .start = plain};
   situation.fixed.resize(plain.size());
 
@@ -40,12 +41,13 @@ TEST(Search, WithdrawsAWholeChainOfTransitsThatEachTakeEverything) {
 class OneFloodedSite : public testing::Test {
  protected:
   /// `elsewhere` is how many other sites the first network can reach.
-  Proposal plan(double flood_bps, NodeIndex elsewhere) {
+  Proposal plan(double flood_bps, NodeIndex elsewhere, Relief relief = {}) {
     const auto layout = std::make_shared<Layout>(sites);
-    const Levers plain(2 * sites.size());
+    const ExportActions plain(2 * sites.size());
     Situation situation{.layout = layout, .now = kNow, .history = History(plain, kNow), .start = plain};
     situation.fixed.resize(plain.size());
     situation.history.penalties[0] = penalty;
+    situation.reliefs = {relief};
     Worlds worlds{RouteGraph(plain.size())};
     for (NodeIndex site = 0; site < sites.size(); ++site) {
       const float share = site == 0 ? 0.02F : site == 1 ? 0.9F : 0.08F / static_cast<float>(sites.size() - 2);
@@ -62,8 +64,8 @@ class OneFloodedSite : public testing::Test {
   }
 
   static bool withdraws_first_link(const Proposal& proposal) {
-    return std::ranges::any_of(proposal.changes, [](const LeverChange& change) {
-      return change.link == 0 && change.to == Lever::withdraw;
+    return std::ranges::any_of(proposal.changes, [](const ActionChange& change) {
+      return change.link == 0 && change.to == ExportAction::withdraw;
     });
   }
 
@@ -87,29 +89,117 @@ TEST_F(OneFloodedSite, MovesTheFloodButNeverLeavesItsNetworkWithoutARoute) {
   EXPECT_FALSE(withdraws_first_link(plan(100e9, 0)));
 }
 
+TEST_F(OneFloodedSite, LeavesAFloodWhereTheNeighbourDropsEnoughOfIt) {
+  EXPECT_TRUE(withdraws_first_link(plan(30e9, 1, {.bits_kept = 0.6F})));
+  EXPECT_FALSE(withdraws_first_link(plan(30e9, 1, {.bits_kept = 0.3F})));
+}
+
 TEST_F(OneFloodedSite, DoesNotDarkenASiteThatHasMuchOfTheMeshsCapacity) {
   sites[0].capacity_gbps = 100;
   const Layout layout(sites);
-  const Levers plain(layout.links.size());
+  const ExportActions plain(layout.links.size());
   Situation situation{
       .layout = std::make_shared<Layout>(layout), .history = History(plain, kNow), .start = plain};
   situation.fixed.resize(plain.size());
   const Worlds worlds{RouteGraph(plain.size())};
   Trial trial({&worlds, 1}, situation);
-  EXPECT_EQ(trial.pull(std::array{Pull(0, Lever::withdraw), Pull(1, Lever::withdraw)}), INFINITY);
+  EXPECT_EQ(
+      trial.apply(std::array{LinkAction(0, ExportAction::withdraw), LinkAction(1, ExportAction::withdraw)}),
+      INFINITY);
   trial.undo();
-  EXPECT_LT(trial.pull(std::array{Pull(2, Lever::withdraw), Pull(3, Lever::withdraw)}), 1);
+  EXPECT_LT(
+      trial.apply(std::array{LinkAction(2, ExportAction::withdraw), LinkAction(3, ExportAction::withdraw)}),
+      1);
 }
 
-TEST(Clients, ANetworkThatAFloodSilencesKeepsMostOfItsWeightAndIsMissed) {
-  const History history(Levers(2), kNow);
+/// A transit buys from our neighbour a, and perhaps from b. Each neighbour has three links to us.
+class DistantTransit : public testing::Test {
+ protected:
+  /// Each time another of a's links is its shortest, so no link changes more than once.
+  void change_path_through_a(int times) {
+    ExportActions actions(6);
+    actions[2] = ExportAction::prepend_1;
+    actions[4] = ExportAction::prepend_2;
+    situation.history.record(actions, kNow - 5min);
+    for (int time = 0; time < times; ++time) {
+      actions[2 * time] = ExportAction::prepend_3;
+      situation.history.record(actions, kNow - 4min + time * 1min);
+    }
+    situation.start = actions;
+  }
+
+  double price_of(std::vector<LinkAction> changes, NodeIndex providers) {
+    Worlds worlds{RouteGraph(6)};
+    for (NodeIndex neighbour = 0; neighbour < 2; ++neighbour) {
+      const NodeIndex node = worlds.transits.emplace_back(worlds.graph.add_node());
+      for (NodeIndex link = neighbour; link < 6; link += 2) worlds.graph.add_offer(node, {.from = link});
+    }
+    const NodeIndex transit = worlds.transits.emplace_back(worlds.graph.add_node());
+    for (NodeIndex provider = 0; provider < providers; ++provider)
+      worlds.graph.add_offer(transit, {.from = 6 + provider});
+    worlds.senders.push_back({transit});
+    price_path_changes(worlds, situation);
+    return Trial({&worlds, 1}, situation).apply(changes);
+  }
+
+  Situation situation{.layout = std::make_shared<Layout>(small_mesh(3)),
+                      .now = kNow,
+                      .history = History(ExportActions(6, ExportAction::withdraw), kNow - 5min),
+                      .fixed = std::vector<bool>(6)};
+};
+
+TEST_F(DistantTransit, MakesAThirdChangeOfItsOnlyPathDearButNotAChangeOfExit) {
+  change_path_through_a(2);
+  const LinkAction lengthen(4, ExportAction::prepend_3);
+  const double third = price_of({lengthen}, 1);
+  EXPECT_GT(third, 5 * price_of({lengthen}, 2));
+  EXPECT_LT(price_of({lengthen, {0, ExportAction::prepend_2}}, 1), third / 10);
+  situation.now += 1h;
+  EXPECT_LT(price_of({lengthen}, 1), third / 5);
+}
+
+TEST(Prepends, AreHeededIfClientsLeaveForAShorterLinkAndNotIfTheyStay) {
+  const Layout layout(small_mesh(3));
+  History history(ExportActions(6), kNow);
+  ExportActions actions(6);
+  actions[0] = actions[1] = ExportAction::prepend_1;
+  history.record(actions, kNow);
+  const auto verdicts = [&](const std::vector<Sighting>& through_a, const std::vector<Sighting>& through_b) {
+    Clients clients;
+    for (SourceId source = 0; source < 10; ++source)
+      clients.networks[source].sightings = source < 5 ? through_a : through_b;
+    return who_heeds_prepends(layout, history, clients);
+  };
+  using Verdicts = std::vector<std::optional<bool>>;
+  EXPECT_EQ(verdicts({{0, 0, 0}, {1, 1, 2}}, {{0, 0, 1}, {1, 1, 1}}), (Verdicts{true, false}));
+  // The first were on a short link all along, and the others may have been seen before the change reached
+  // them.
+  EXPECT_EQ(verdicts({{0, 0, 2}, {1, 1, 2}}, {{0, 1, 1}}), Verdicts(2));
+}
+
+TEST(LoadLog, TellsAFloodThatMovesFromOneThatPulsesOrFollowsRoutes) {
+  const auto is_moving = [](auto loads_at) {
+    LoadLog log;
+    for (int second = 0; second < 40; ++second) {
+      const auto [first, other] = loads_at(second);
+      log.record({kNow + second * 1s, {{first}, {other}, {10}}});
+    }
+    return log.is_moving();
+  };
+  EXPECT_TRUE(
+      is_moving([](int second) { return std::pair(second < 10 ? 10.0 : 0, second < 12 ? 0 : 10.0); }));
+  EXPECT_FALSE(is_moving([](int second) { return std::pair(second % 6 < 3 ? 10.0 : 0, 0.0); }));
+  EXPECT_FALSE(is_moving([](int second) { return std::pair(second < 10 ? 10.0 : 0, 0.0); }));
+  EXPECT_FALSE(is_moving([](int second) { return std::pair(10 - second / 4.0, second / 4.0); }));
+}
+
+TEST(Clients, ANetworkThatAFloodSilencesKeepsMostOfItsWeight) {
+  const History history(ExportActions(2), kNow);
   Clients clients;
   for (int second = 0; second < 100; ++second)
-    clients.record({{1, 0, 1}, {2, 1, 1}}, history, kNow, 30s, false);
-  for (int second = 0; second < 100; ++second) clients.record({{1, 0, 1}}, history, kNow, 30s, true);
+    clients.record({{{1}, 0, 1}, {{2}, 1, 1}}, history, kNow, 30s, false);
+  for (int second = 0; second < 100; ++second) clients.record({{{1}, 0, 1}}, history, kNow, 30s, true);
   EXPECT_GT(clients.networks[2].activity / clients.total_activity(), 0.45);
-  EXPECT_GT(clients.networks[2].missing, 40);
-  EXPECT_EQ(clients.networks[1].missing, 0);
 }
 
 }  // namespace

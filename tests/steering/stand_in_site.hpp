@@ -11,7 +11,8 @@ struct StandInSite {
       : node(config::Role::site, mesh.directories(name)),
         end(node, {.announce = [this](announce::Announcements wanted) { announcement = wanted["transit"]; },
                    .received = [this] { return std::vector{receive(Clock::now())}; },
-                   .usable = [] { return std::vector{true}; }}) {}
+                   .usable = [] { return std::vector{true}; },
+                   .filter = [this](auto wanted) { filter = wanted["transit"]; }}) {}
 
   Received receive(Instant now) {
     const double bytes = gbps * 1e9 / 8 * to_seconds(now - std::exchange(counted_at, now));
@@ -27,6 +28,7 @@ struct StandInSite {
   Received received;
   Instant counted_at = Clock::now();
   announce::Announcement announcement;
+  UpstreamFilter filter;
   node::Node node;
   SiteEnd end;
 };

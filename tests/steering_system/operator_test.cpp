@@ -42,7 +42,7 @@ class OperatorTest : public testing::Test {
 
   void fill_sites(double utilisation) {
     for (auto& site : sites)
-      site->gbps = utilisation * site->node.config().find_site(site->node.self().id)->capacity_gbps;
+      site->gbps = utilisation * site->node.config().find_site(site->node.self().name)->capacity_gbps;
     for (int tries = 0; tries < 500; ++tries) {
       const http::Json shown = show("steering");
       const auto is_there = [&](const http::Json& site) {
@@ -112,6 +112,43 @@ TEST_F(OperatorTest, AdviceBecomesAPlanThatCanBeExportedAndImported) {
   EXPECT_EQ(seawall({"steering", "import", files.description()}).exit_code, 2);
   EXPECT_EQ(seawall({"steering", "import", plain}).exit_code, 0);
   EXPECT_TRUE(run_until(is_plain));
+}
+
+TEST(OperatorOfMachines, ADrainedMachineOutlivesTheLeaderAndIsPartOfThePlan) {
+  const test::LoopbackMesh files{{.sites = 1, .machines = 2}};
+  std::optional<Process> controller(std::in_place, Command{files.command("controller-0", {"controller"})});
+  StandInSite first(files, "site-0");
+  StandInSite second(files, "site-0-1");
+  const auto run_until = [&](const std::function<bool()>& done) {
+    return test::run_until({&first.node, &second.node}, done);
+  };
+  const auto seawall = [&](std::vector<std::string> arguments) {
+    auto finished = std::async(std::launch::async, [&] { return run({files.command("admin", arguments)}); });
+    run_until([&] { return finished.wait_for(0s) == std::future_status::ready; });
+    return finished.get().output;
+  };
+  const auto await_steering = [&](const std::string& text) {
+    for (int tries = 0; tries < 500; ++tries) {
+      if (seawall({"steering"}).find(text) != std::string::npos) return true;
+    }
+    return false;
+  };
+  const Path plan = files.profiles() / "plan.json";
+
+  ASSERT_TRUE(await_steering("plain"));
+  seawall({"drain", "site-0/site-0"});
+  EXPECT_TRUE(run_until([&] { return !first.announcement.announced; }));
+  controller.reset();
+  controller.emplace(Command{files.command("controller-0", {"controller"})});
+  ASSERT_TRUE(await_steering("  site-0 drained\n"));
+  EXPECT_THAT(seawall({"drain", "site-0-1"}), HasSubstr("no machine of site-0 would be left"));
+
+  seawall({"steering", "export", plan});
+  seawall({"undrain", "site-0/site-0"});
+  EXPECT_TRUE(run_until([&] { return first.announcement.announced; }));
+  seawall({"steering", "import", plan});
+  EXPECT_TRUE(run_until([&] { return !first.announcement.announced; }));
+  EXPECT_TRUE(second.announcement.announced);
 }
 
 }  // namespace

@@ -49,6 +49,10 @@ address = '198.18.0.1'
 local_address = '198.18.0.2'
 interface = 'uplink'
 )";
+    for (int machine = 1; machine < shape.machines; ++machine) {
+      text += member("site.machine", fmt::format("site-{}", site), machine) +
+              fmt::format("sessions.transit.local_address = '198.18.0.{}'\n", 2 + machine);
+    }
   }
   for (int origin = 0; origin < shape.origins; ++origin) {
     text += fmt::format("[[origin]]\nname = 'origin-{}'\ncap_rps = {}\napplications = {{ api = ['{}'] }}\n",

@@ -16,6 +16,7 @@ namespace seawall::test {
 struct MeshShape {
   int sites = 2;
   std::map<int, int> capacity_gbps;  ///< By site, where it is not 10.
+  int machines = 1;                  ///< At each site. After site-0 itself come site-0-1, site-0-2 and so on.
   int origins = 1;
   int gateways_per_origin = 1;
   int controllers = 1;

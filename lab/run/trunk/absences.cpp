@@ -45,7 +45,9 @@ void Absences::record_faults(int machine, Instant at, bool undone) {
 
 void Absences::record_announcements(int machine, Instant at, world::World& world) {
   if (layout_.placement.machine != 0) return;
-  for (const auto link : layout_.links_on(machine)) world.record_announcement(link, world.heard(link), at);
+  for (const auto link : layout_.links_on(machine)) {
+    for (const auto cable : layout_.cables_of(link)) world.record_announcement(cable, world.heard(link), at);
+  }
 }
 
 }  // namespace seawall::lab::run

@@ -106,9 +106,11 @@ void Director::find_leader(const std::function<void(int leader)>& then) {
 }
 
 Standings Director::standings(int leader) const {
-  Standings standings{world_.by_site(world_.connections()), {}, leader};
-  for (SiteIndex site = 0; site < layout_.topology.sites.size(); ++site) {
-    standings.flood.push_back(world_.congestion().flood_pps(site));
+  Standings standings{.leader = leader};
+  const std::vector<double> connections = world_.by_site(world_.connections());
+  for (const StationIndex machine : layout_.with_role(Role::site)) {
+    standings.connections.push_back(connections[layout_.site_of(machine)]);
+    standings.flood.push_back(world_.congestion().flood_pps(layout_.site_of(machine)));
   }
   // No flood should reach the other nodes, so the hottest of them is the busiest.
   for (StationIndex station = standings.flood.size(); station < layout_.stations().size(); ++station) {

@@ -9,12 +9,21 @@ using scenario::Action;
 using scenario::Disk;
 using scenario::NodeKind;
 
-// The history's enumerations list the scenario's values in the same order.
-static_assert(static_cast<int>(history::NodeKind::controller) == 1 + static_cast<int>(NodeKind::controller));
+// The history lists the scenario's actions in the same order.
 static_assert(static_cast<int>(history::Action::remove) == static_cast<int>(Action::remove));
 
-history::Node recorded(Victim victim) {
-  return {static_cast<history::NodeKind>(1 + static_cast<int>(victim.kind)), victim.index};
+/// The history knows a site by its machines.
+std::vector<history::Node> recorded(const std::set<Victim>& victims, const Layout& layout) {
+  std::vector<history::Node> nodes;
+  for (const Victim victim : victims) {
+    if (victim.kind == NodeKind::origin) {
+      nodes.push_back({history::NodeKind::origin, victim.index});
+      continue;
+    }
+    for (const StationIndex station : stations_of({victim}, layout))
+      nodes.push_back(layout.stations()[station].recorded());
+  }
+  return nodes;
 }
 
 bool takes_down(Action action) {
@@ -113,13 +122,15 @@ void Effects::record(const Incident& incident) {
                        .loss = event.loss,
                        .detail = detail_of(event),
                        .loses_disk = loses_disk(event)};
-  for (const Victim other : incident.others) fault.from.push_back(recorded(other));
+  fault.from = recorded(incident.others, layout_);
   if (event.targets.empty() && layout_.placement.machine == 0) recorder_.add(fault);
   for (const Victim victim : incident.victims) {
     if (!layout_.is_here(*stations_of({victim}, layout_).begin())) continue;
-    if (victim.kind == NodeKind::site) traffic_.probe_hard(victim.index);
-    fault.target = recorded(victim);
-    recorder_.add(fault);
+    for (const history::Node node : recorded({victim}, layout_)) {
+      if (node.kind == history::NodeKind::site) traffic_.probe_hard(node.index);
+      fault.target = node;
+      recorder_.add(fault);
+    }
   }
 }
 
@@ -134,6 +145,10 @@ void Effects::change_nodes(const Incident& incident) {
       node.shift_clock(incident.undone ? -event.offset_s : event.offset_s);
     } else if (!incident.undone) {
       node.impose(event.action);
+      // A whole site takes its routers with it, and its neighbours wait for their hold time.
+      if (event.action == Action::power_off && station.role == Role::site &&
+          incident.victims.contains({NodeKind::machine, station.index}))
+        world_.miss_bfd(index);
     } else {
       if (loses_disk(event)) node.replace_disk(incident.old_disks() / station.name);
       node.lift(event.action);
@@ -173,7 +188,7 @@ void Effects::change_demand(const Incident& incident) {
 void Effects::drain_sites(const Incident& incident) {
   if (layout_.placement.machine != 0) return;
   for (const Victim victim : incident.victims) {
-    if (victim.kind == NodeKind::site) sites_to_order_.insert(victim);
+    if (victim.kind == NodeKind::site || victim.kind == NodeKind::machine) sites_to_order_.insert(victim);
   }
   give_drain_orders(false);
 }

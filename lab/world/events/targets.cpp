@@ -8,9 +8,11 @@ namespace {
 using scenario::NodeKind;
 using scenario::Pick;
 
-bool belongs_to(const Station& station, Victim victim) {
+bool belongs_to(const Station& station, Victim victim, const Layout& layout) {
   if (victim.kind == NodeKind::origin) return station.origin == victim.index;
-  const Role role = victim.kind == NodeKind::site      ? Role::site
+  if (victim.kind == NodeKind::site)
+    return station.role == Role::site && std::cmp_equal(layout.site_of(station.index), victim.index);
+  const Role role = victim.kind == NodeKind::machine   ? Role::site
                     : victim.kind == NodeKind::gateway ? Role::gateway
                                                        : Role::controller;
   return station.role == role && station.index == victim.index;
@@ -57,13 +59,14 @@ Stations stations_of(const std::set<Victim>& victims, const Layout& layout) {
   Stations stations;
   for (StationIndex station = 0; station < layout.stations().size(); ++station) {
     for (const Victim victim : victims) {
-      if (belongs_to(layout.stations()[station], victim)) stations.insert(station);
+      if (belongs_to(layout.stations()[station], victim, layout)) stations.insert(station);
     }
   }
   return stations;
 }
 
 std::string name_of(Victim victim, const Layout& layout) {
+  if (victim.kind == NodeKind::site) return layout.topology.sites[victim.index].name;
   return victim.kind == NodeKind::origin ? origin_name(victim.index) : first_station(victim, layout).name;
 }
 

@@ -6,7 +6,7 @@
 
 namespace seawall::lab::world {
 
-/// One thing that a target can name. An origin is its gateways and its application.
+/// One thing that a target can name. An origin is its gateways and its application, and a site its machines.
 struct Victim {
   scenario::NodeKind kind = scenario::NodeKind::site;
   int index = 0;

@@ -10,17 +10,13 @@ using packet::kRst;
 using packet::kSyn;
 using scenario::Vector;
 
-constexpr double kLeastBytes = 52;  // a bare segment with timestamps
-constexpr double kMostBytes = 1500;
+constexpr double kLeastBytes = internet::PacketSizes::kLeastBytes;
+constexpr double kMostBytes = internet::PacketSizes::kMostBytes;
 constexpr size_t kIpBytes = sizeof(packet::Ipv4Header);
 constexpr size_t kUdpBytes = kIpBytes + sizeof(packet::UdpHeader);
 constexpr std::uint8_t kIcmpEcho = 8;
 /// DNS, NTP, CLDAP, SSDP, memcached and chargen.
 constexpr std::array<std::uint16_t, 6> kReflectorPorts{53, 123, 389, 1900, 11211, 19};
-
-bool is_bare(Vector vector) {
-  return vector == Vector::syn || vector == Vector::synack || vector == Vector::rst || vector == Vector::fin;
-}
 
 std::uint16_t ephemeral_port(Random& random) {
   return 32768 + random.below(28232);
@@ -29,7 +25,7 @@ std::uint16_t ephemeral_port(Random& random) {
 }  // namespace
 
 Forge::Forge(const Layout& layout, const traffic::Population& population, const scenario::Attack& attack)
-    : layout_(layout), population_(population), attack_(attack), filler_(kMostBytes) {
+    : layout_(layout), population_(population), attack_(attack), sizes_(attack), filler_(kMostBytes) {
   for (std::uint32_t vector = 0; vector < scenario::kVectorCount; ++vector) {
     vectors_.add(vector, attack.vectors[vector]);
   }
@@ -41,24 +37,10 @@ Forge::Forge(const Layout& layout, const traffic::Population& population, const 
   forged_networks_.resize(1 << 13);
   std::ranges::generate(forged_networks_, [&] { return networks.draw(random); });
   std::ranges::generate(filler_, std::ref(random));
-  if (attack.mpps > 0) fit_sizes(attack.gbps * 1000 / 8 / attack.mpps - internet::kWireBytesPerFrame);
-}
-
-/// Handshake and closing segments stay bare unless the others, at their largest, cannot reach the mean.
-void Forge::fit_sizes(double mean_frame_bytes) {
-  const double mean = mean_frame_bytes - sizeof(packet::EthernetHeader);
-  const double bare_share = attack_.share(Vector::syn) + attack_.share(Vector::synack) +
-                            attack_.share(Vector::rst) + attack_.share(Vector::fin);
-  const auto fit = [&](double share, double others_bytes) {
-    const double bytes = (mean - (1 - share) * others_bytes) / std::max(share, 1e-9);
-    return std::clamp(bytes, kLeastBytes, kMostBytes);
-  };
-  bulky_bytes_ = fit(1 - bare_share, kLeastBytes);
-  bare_bytes_ = fit(bare_share, bulky_bytes_);
 }
 
 size_t Forge::packet_bytes(Vector vector, Random& random) const {
-  const double mean = is_bare(vector) ? bare_bytes_ : bulky_bytes_;
+  const double mean = sizes_.bytes_of(vector);
   const double spread = std::min(mean - kLeastBytes, kMostBytes - mean);
   return spread < 1 && mean < kLeastBytes + 1 ? 0 : std::lround(random.uniform(mean - spread, mean + spread));
 }

@@ -28,7 +28,6 @@ class Forge {
   [[nodiscard]] Bytes make(const internet::AttackSource& source, Random& random) const;
 
  private:
-  void fit_sizes(double mean_frame_bytes);
   [[nodiscard]] std::uint32_t address_in(NetworkIndex network, Random& random) const;
   [[nodiscard]] std::uint32_t source_address(const internet::AttackSource& source, Random& random) const;
   [[nodiscard]] size_t packet_bytes(scenario::Vector vector, Random& random) const;
@@ -42,8 +41,7 @@ class Forge {
   scenario::Attack attack_;
   internet::Weighted vectors_;
   std::vector<NetworkIndex> forged_networks_;  // Drawn as clients are, so an even pick has their skew.
-  double bulky_bytes_ = 0;                     // The mean IP packet of vectors that carry a payload,
-  double bare_bytes_ = 0;                      // and of those that need none.
+  internet::PacketSizes sizes_;
   Bytes filler_;
 };
 

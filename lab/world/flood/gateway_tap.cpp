@@ -5,6 +5,9 @@
 #include <linux/if_packet.h>
 #include <netinet/in.h>
 
+#include <fstream>
+#include <set>
+
 #include "base/error.hpp"
 #include "base/network_namespace.hpp"
 #include "lab/world/flood/forge.hpp"
@@ -42,6 +45,14 @@ std::optional<NetworkNamespace> private_stack_of(pid_t process) {
   return std::nullopt;
 }
 
+/// A process, and the children of its main thread.
+std::set<pid_t> family_of(pid_t process) {
+  std::set<pid_t> family{process};
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process));
+  for (pid_t child = 0; children >> child;) family.insert(child);
+  return family;
+}
+
 UniqueFd listen_for_mark(const NetworkNamespace& stack) {
   UniqueFd socket;
   stack.visit([&] {
@@ -60,16 +71,22 @@ UniqueFd listen_for_mark(const NetworkNamespace& stack) {
 }  // namespace
 
 std::uint64_t GatewayTap::poll(std::optional<pid_t> gateway) {
-  // Nothing is ever read: the statistics count what the full queue drops too, and reset when asked.
-  tpacket_stats counted{};
-  socklen_t size = sizeof counted;
-  if (socket_) ::getsockopt(socket_.get(), SOL_PACKET, PACKET_STATISTICS, &counted, &size);
-
-  if (std::exchange(gateway_, gateway) != gateway) socket_.reset();
-  if (gateway && !socket_) {
-    if (const auto stack = private_stack_of(*gateway)) socket_ = listen_for_mark(*stack);
+  std::uint64_t count = 0;
+  for (const auto& [process, socket] : sockets_) {
+    // Nothing is ever read: the statistics count what the full queue drops too, and reset when asked.
+    tpacket_stats counted{};
+    socklen_t size = sizeof counted;
+    ::getsockopt(socket.get(), SOL_PACKET, PACKET_STATISTICS, &counted, &size);
+    count += counted.tp_packets;
   }
-  return counted.tp_packets;
+
+  const std::set<pid_t> processes = gateway ? family_of(*gateway) : std::set<pid_t>();
+  std::erase_if(sockets_, [&](const auto& entry) { return !processes.contains(entry.first); });
+  for (const pid_t process : processes) {
+    if (sockets_.contains(process)) continue;
+    if (const auto stack = private_stack_of(process)) sockets_[process] = listen_for_mark(*stack);
+  }
+  return count;
 }
 
 }  // namespace seawall::lab::world

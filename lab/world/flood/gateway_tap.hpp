@@ -1,8 +1,10 @@
-// Counts the flood packets that get as far as a gateway's TCP stack, without the product's help. Tunnels are
-// sealed, so the lab listens where the gateway has opened them, for the mark that the forge leaves.
+// Counts the flood packets that get as far as a gateway's kernel TCP, without the product's help. Tunnels
+// are sealed, so the lab listens where the gateway has opened them, for the mark that the forge leaves. It
+// cannot see what a shard's TCP in user space takes.
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "base/unique_fd.hpp"
@@ -11,12 +13,11 @@ namespace seawall::lab::world {
 
 class GatewayTap {
  public:
-  /// Follows a gateway's main process, if it runs. Returns the count since the last call.
+  /// Follows a gateway's main process and its shards, if it runs. Returns the count since the last call.
   std::uint64_t poll(std::optional<pid_t> gateway);
 
  private:
-  std::optional<pid_t> gateway_;
-  UniqueFd socket_;
+  std::map<pid_t, UniqueFd> sockets_;
 };
 
 }  // namespace seawall::lab::world

@@ -33,21 +33,44 @@ std::string describe_service(const Layout& layout) {
   return text;
 }
 
-std::string describe_site(const Layout& layout, const Station& station) {
-  const internet::Site& site = layout.topology.sites[station.index];
-  std::string text =
-      member("site", station) + located(site.location) +
-      fmt::format("capacity_gbps = {:.6g}\ncapacity_mpps = {:.6g}\n", site.capacity_gbps / layout.flood_scale,
-                  site.capacity_mpps / layout.flood_scale);
-  for (const LinkIndex index : site.links) {
-    const internet::Link& link = layout.topology.links[index];
-    text += fmt::format(
-        "\n[[site.neighbour]]\nname = \"{}\"\nasn = {}\naddress = \"{}\"\nlocal_address = \"{}\"\n"
-        "interface = \"{}\"\nrelation = \"{}\"\ncapacity_gbps = {:.6g}\n",
-        link.name, layout.topology.networks[link.neighbour].asn, Layout::neighbour_address(index).to_string(),
-        Layout::site_address(index).to_string(), layout.device_of(index), link.transit ? "transit" : "peer",
-        link.capacity_gbps / layout.flood_scale);
+std::string session_keys(CableIndex cable, std::string_view separator) {
+  return fmt::format(R"(address = "{}"{}local_address = "{}")", Layout::neighbour_address(cable).to_string(),
+                     separator, Layout::site_address(cable).to_string());
+}
+
+std::string describe_machine(const Layout& layout, StationIndex station) {
+  std::string text = member("site.machine", layout.stations()[station]);
+  for (const CableIndex cable : layout.cables_at(station)) {
+    text += fmt::format("sessions.{} = {{ {} }}\n", layout.topology.links[layout.link_of(cable)].name,
+                        session_keys(cable, ", "));
   }
+  return text;
+}
+
+/// Several machines share the filter's capacity. The bits are limited by the site's links alone.
+std::string describe_site(const Layout& layout, SiteIndex index) {
+  const internet::Site& site = layout.topology.sites[index];
+  const bool is_alone = layout.site_size() == 1;
+  const double gbps = site.capacity_gbps / layout.flood_scale;
+  std::string text = is_alone
+                         ? member("site", layout.stations()[index])
+                         : fmt::format("\n[[site]]\nname = \"{}\"\nmachine_gbps = {:.6g}\n", site.name, gbps);
+  text += located(site.location) + fmt::format("capacity_gbps = {:.6g}\ncapacity_mpps = {:.6g}\n", gbps,
+                                               site.capacity_mpps / layout.flood_scale);
+  for (const LinkIndex number : site.links) {
+    const internet::Link& link = layout.topology.links[number];
+    text += fmt::format(
+        "\n[[site.neighbour]]\nname = \"{}\"\nasn = {}\ninterface = \"{}\"\nrelation = \"{}\"\ncapacity_gbps "
+        "= {:.6g}\n",
+        link.name, layout.topology.networks[link.neighbour].asn, layout.device_of(number),
+        link.transit ? "transit" : "peer", link.capacity_gbps / layout.flood_scale);
+    // The operator is not told which transits enforce their rules.
+    if (const auto& internet = layout.scenario.internet; link.transit && internet.flowspec_share > 0)
+      text += fmt::format("flowspec_rules = {}\n", internet.flowspec_rules);
+    if (is_alone) text += session_keys(layout.first_cable(number), "\n") + "\n";
+  }
+  for (std::uint32_t place = 0; !is_alone && place < layout.site_size(); ++place)
+    text += describe_machine(layout, index * layout.site_size() + place);
   return text;
 }
 
@@ -91,8 +114,8 @@ std::string describe_mesh(const Layout& layout, const std::set<StationIndex>& re
   std::string text =
       fmt::format("name = \"harborline\"\nasn = {}\nprefixes = [\"{}\"]\n", kMeshAsn, kAnycastPrefix);
   text += describe_service(layout);
+  for (SiteIndex site = 0; site < layout.topology.sites.size(); ++site) text += describe_site(layout, site);
   for (const Station& station : layout.stations()) {
-    if (station.role == Role::site) text += describe_site(layout, station);
     if (station.role == Role::application) text += describe_origin(layout, station, removed);
     if (station.role == Role::controller) text += member("controller", station) + located(station.location);
   }

@@ -57,38 +57,34 @@ Path Node::clock_file() const {
   return inside("disks") / (station_.name + ".clock");
 }
 
-std::vector<LinkIndex> Node::links() const {
-  return station_.role == Role::site ? layout_.topology.sites[index_].links : std::vector<LinkIndex>();
-}
-
 void Node::power_on() {
   const NetworkNamespace& network = host_.emplace().network();
   wire_.plug_new({PortKind::station, index_}, network, "backhaul");
   auto lines = bring_up("backhaul", station_.address.to_string() + "/8");
   if (station_.origin >= 0) append(lines, jumbo_frames(layout_, station_));
   std::vector<UniqueFd> devices;
-  for (const LinkIndex link : links()) {
-    const std::string name = layout_.device_of(link);
+  for (const CableIndex cable : cables()) {
+    const std::string name = layout_.device_of(layout_.link_of(cable));
     devices.push_back(network.add_device(name, Framing::ethernet));
     lines.push_back(fmt::format("link set {} address {:02x}", name,
-                                fmt::join(frame_header(link, 0).destination.bytes, ":")));
-    append(lines, bring_up(name, Layout::site_address(link).to_string() + "/31"));
+                                fmt::join(frame_header(cable, 0).destination.bytes, ":")));
+    append(lines, bring_up(name, Layout::site_address(cable).to_string() + "/31"));
   }
   if (!devices.empty()) {
     network.set("ipv4/tcp_timestamps", "2");  // With no random offset, they say when a BGP message was sent.
     // Whatever the kernel sends by itself then leaves as well, past the tap.
-    lines.push_back("route add default via " + Layout::neighbour_address(links().front()).to_string());
+    lines.push_back("route add default via " + Layout::neighbour_address(cables().front()).to_string());
   }
   network.configure(lines);
-  for (auto device = devices.begin(); const LinkIndex link : links()) {
-    wire_.plug({PortKind::link, link}, std::move(*device++));
+  for (auto device = devices.begin(); const CableIndex cable : cables()) {
+    wire_.plug({PortKind::link, cable}, std::move(*device++));
   }
 }
 
 void Node::power_off() {
   // The cables go first, so that no dying socket is heard.
   wire_.unplug({PortKind::station, index_});
-  for (const LinkIndex link : links()) wire_.unplug({PortKind::link, link});
+  for (const CableIndex cable : cables()) wire_.unplug({PortKind::link, cable});
   for (const pid_t process : host_->processes()) ::kill(process, SIGKILL);
   reloader_.reset();
   process_.reset();

@@ -57,7 +57,7 @@ class Node {
 
  private:
   [[nodiscard]] Path clock_file() const;
-  [[nodiscard]] std::vector<LinkIndex> links() const;
+  [[nodiscard]] std::vector<CableIndex> cables() const { return layout_.cables_at(index_); }
   [[nodiscard]] bool is_under(scenario::Action action) const { return faults_.contains(action); }
   [[nodiscard]] bool is_told_to_leave() const {
     return is_under(scenario::Action::drain) || is_under(scenario::Action::remove);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "lab/world/wire/big_endian.hpp"
 
 namespace seawall::lab::world {
@@ -19,6 +21,11 @@ constexpr uint8_t kCapabilities = 2;
 constexpr uint8_t kMultiprotocol = 1;
 constexpr uint8_t kFourByteAsn = 65;
 constexpr uint8_t kAsPath = 2;
+constexpr uint8_t kReach = 14;
+constexpr uint8_t kUnreach = 15;
+constexpr uint8_t kExtendedCommunities = 16;
+constexpr uint8_t kFlowspec = 133;
+constexpr uint16_t kTrafficRate = 0x8006;
 constexpr uint8_t kExtendedLength = 0x10;
 
 // Error codes of a NOTIFICATION.
@@ -32,8 +39,9 @@ Bytes open_message(const BgpPeering& peering) {
   append_number<uint16_t>(body, peering.own_asn > 0xffff ? kTransitionAsn : peering.own_asn);
   append_number<uint16_t>(body, to_seconds(kBgpHoldTime));
   append_number<uint32_t>(body, peering.router_id.v4());
-  // One parameter with two capabilities: IPv4 unicast, and our whole AS number.
-  body.insert(body.end(), {14, kCapabilities, 12, kMultiprotocol, 4, 0, 1, 0, 1, kFourByteAsn, 4});
+  // One parameter with three capabilities: IPv4 unicast, IPv4 Flowspec, and our whole AS number.
+  body.insert(body.end(), {20, kCapabilities, 18, kMultiprotocol, 4, 0, 1, 0, 1, kMultiprotocol, 4, 0, 1, 0,
+                           kFlowspec, kFourByteAsn, 4});
   append_number<uint32_t>(body, peering.own_asn);
   return body;
 }
@@ -51,20 +59,43 @@ std::optional<uint32_t> four_byte_asn(ByteView parameters) {
   return std::nullopt;
 }
 
-int path_length(ByteView attributes) {
-  int length = 0;
+/// Empty if the update has none of that kind.
+ByteView attribute(ByteView attributes, uint8_t wanted) {
   for (FieldReader list(attributes); !list.rest().empty();) {
     const bool extended = (list.number<uint8_t>() & kExtendedLength) != 0;
     const auto code = list.number<uint8_t>();
-    FieldReader segments(list.take(extended ? list.number<uint16_t>() : list.number<uint8_t>()));
-    while (code == kAsPath && !segments.rest().empty()) {
-      segments.take(1);
-      const auto count = segments.number<uint8_t>();
-      segments.take(count * sizeof(uint32_t));
-      length += count;
-    }
+    const ByteView value = list.take(extended ? list.number<uint16_t>() : list.number<uint8_t>());
+    if (code == wanted) return value;
+  }
+  return {};
+}
+
+int path_length(ByteView attributes) {
+  int length = 0;
+  for (FieldReader segments(attribute(attributes, kAsPath)); !segments.rest().empty();) {
+    segments.take(1);
+    const auto count = segments.number<uint8_t>();
+    segments.take(count * sizeof(uint32_t));
+    length += count;
   }
   return length;
+}
+
+/// The NLRI in kReach or kUnreach, if it is of IPv4 Flowspec.
+ByteView flow_list(ByteView attributes, uint8_t code) {
+  FieldReader value(attribute(attributes, code));
+  if (value.rest().empty() || value.number<uint16_t>() != 1 || value.number<uint8_t>() != kFlowspec)
+    return {};
+  if (code == kReach) value.take(value.number<uint8_t>() + 1);  // a next hop, and a reserved byte
+  return value.rest();
+}
+
+std::optional<float> traffic_rate(ByteView attributes) {
+  for (FieldReader list(attribute(attributes, kExtendedCommunities)); !list.rest().empty();) {
+    const auto community = list.number<std::uint64_t>();
+    if (community >> 48 == kTrafficRate) return std::bit_cast<float>(static_cast<uint32_t>(community));
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -135,6 +166,15 @@ void BgpSession::handle_update(ByteView body) {
   if (covers_service(update.take(update.number<uint16_t>()))) prepends_.reset();
   const ByteView attributes = update.take(update.number<uint16_t>());
   if (covers_service(update.rest())) prepends_ = std::max(path_length(attributes) - 1, 0);
+  handle_flows(flow_list(attributes, kUnreach), flow_list(attributes, kReach), traffic_rate(attributes));
+}
+
+void BgpSession::handle_flows(ByteView withdrawn, ByteView reached, std::optional<float> rate) {
+  if (withdrawn.empty() && reached.empty()) return;
+  auto flows = std::make_shared<FlowRoutes>(flows_ ? *flows_ : FlowRoutes{});
+  for (FieldReader list(withdrawn); !list.rest().empty();) flows->erase(FlowMatch(list));
+  for (FieldReader list(reached); !list.rest().empty();) flows->insert_or_assign(FlowMatch(list), rate);
+  flows_ = std::move(flows);
 }
 
 bool BgpSession::covers_service(ByteView prefixes) const {
@@ -158,6 +198,7 @@ void BgpSession::send(Type type, const Bytes& body) {
 void BgpSession::finish(std::string reason) {
   state_ = State::over;
   prepends_.reset();
+  flows_.reset();
   end_ = std::move(reason);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/address.hpp"
 #include "base/time.hpp"
+#include "lab/world/neighbours/flow_filter.hpp"
 
 namespace seawall::lab::world {
 
@@ -34,6 +35,8 @@ class BgpSession {
   [[nodiscard]] const std::optional<std::string>& end() const { return end_; }
   /// How often the site has prepended its AS to the service's route, or nothing while there is no route.
   [[nodiscard]] std::optional<int> prepends() const { return prepends_; }
+  /// Null before the first. Each change makes a new set.
+  [[nodiscard]] const SharedFlowRoutes& flows() const { return flows_; }
 
  private:
   enum class State : std::uint8_t { open_sent, open_confirm, established, over };
@@ -42,6 +45,7 @@ class BgpSession {
   void handle_message(Type type, ByteView body);
   void handle_open(ByteView body);
   void handle_update(ByteView body);
+  void handle_flows(ByteView withdrawn, ByteView reached, std::optional<float> rate);
   [[nodiscard]] bool covers_service(ByteView prefixes) const;
   void send(Type type, const Bytes& body = {});
   void finish(std::string reason);
@@ -54,6 +58,7 @@ class BgpSession {
   Bytes input_;
   Bytes output_;
   std::optional<int> prepends_;
+  SharedFlowRoutes flows_;
   std::optional<std::string> end_;
 };
 

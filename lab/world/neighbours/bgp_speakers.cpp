@@ -14,6 +14,7 @@ namespace {
 constexpr std::uint16_t kBgpPort = 179;
 /// Waking for each keepalive of 300 sessions would cost a sixth of a core.
 constexpr Duration kStep = 20ms;
+constexpr Duration kBfdDetection = 1s;
 
 }  // namespace
 
@@ -21,7 +22,7 @@ BgpSpeakers::BgpSpeakers(const Layout& layout, const NetworkNamespace& routers, 
     : layout_(layout),
       on_change_(std::move(on_change)),
       listener_(routers.open_socket(SOCK_STREAM)),
-      held_(layout.topology.links.size()) {
+      held_(layout.cable_count()) {
   const int on = 1;
   ::setsockopt(listener_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   if (traffic::bind_to(listener_.get(), {IpAddress(), kBgpPort}) != 0) check_errno(-1, "bind BGP's port");
@@ -33,8 +34,9 @@ void BgpSpeakers::run(const std::stop_token& stop) {
   ::pthread_setname_np(::pthread_self(), "lab-bgp");
   std::vector<pollfd> waits;
   while (!stop.stop_requested()) {
+    end_silent_sessions();
     waits.clear();
-    for (const auto& [link, peer] : peers_) waits.push_back({.fd = peer.socket.get(), .events = POLLIN});
+    for (const auto& [cable, peer] : peers_) waits.push_back({.fd = peer.socket.get(), .events = POLLIN});
     std::this_thread::sleep_for(kStep);
     ::poll(waits.data(), waits.size(), 0);
 
@@ -48,17 +50,33 @@ void BgpSpeakers::run(const std::stop_token& stop) {
   }
 }
 
-void BgpSpeakers::add_peer(UniqueFd socket) {
-  const auto link = layout_.link_at(traffic::local_endpoint(socket.get()).address.v4());
-  if (!link) return;
-  const BgpPeering peering{layout_.topology.networks[layout_.topology.links[*link].neighbour].asn, kMeshAsn,
-                           Layout::neighbour_address(*link), layout_.service().address};
-  // A site that dials again has restarted, so its old session and routes go.
-  auto& peer = peers_.insert_or_assign(*link, Peer{std::move(socket), {peering, Clock::now()}}).first->second;
-  serve(*link, peer, false);
+void BgpSpeakers::miss_bfd(CableIndex cable) {
+  const std::scoped_lock lock(mutex_);
+  bfd_expiries_.emplace(Clock::now() + kBfdDetection, cable);
 }
 
-bool BgpSpeakers::serve(LinkIndex link, Peer& peer, bool readable) {
+void BgpSpeakers::end_silent_sessions() {
+  const std::scoped_lock lock(mutex_);
+  while (!bfd_expiries_.empty() && bfd_expiries_.begin()->first <= Clock::now()) {
+    const CableIndex cable = bfd_expiries_.extract(bfd_expiries_.begin()).mapped();
+    peers_.erase(cable);
+    hold(cable, {});
+  }
+}
+
+void BgpSpeakers::add_peer(UniqueFd socket) {
+  const auto cable = layout_.cable_at(traffic::local_endpoint(socket.get()).address.v4());
+  if (!cable) return;
+  const BgpPeering peering{
+      layout_.topology.networks[layout_.topology.links[layout_.link_of(*cable)].neighbour].asn, kMeshAsn,
+      Layout::neighbour_address(*cable), layout_.service().address};
+  // A site that dials again has restarted, so its old session and routes go.
+  auto& peer =
+      peers_.insert_or_assign(*cable, Peer{std::move(socket), {peering, Clock::now()}}).first->second;
+  serve(*cable, peer, false);
+}
+
+bool BgpSpeakers::serve(CableIndex cable, Peer& peer, bool readable) {
   const Instant now = Clock::now();
   bool connected = true;
   if (readable) {
@@ -72,16 +90,17 @@ bool BgpSpeakers::serve(LinkIndex link, Peer& peer, bool readable) {
     connected &= ::send(peer.socket.get(), output.data(), output.size(), MSG_NOSIGNAL) == std::ssize(output);
   }
 
-  hold(link, connected ? peer.session.prepends() : std::nullopt);
-  if (connected && !peer.session.end()) return true;
-  const internet::Link& cable = layout_.topology.links[link];
-  spdlog::info("BGP between {} and {} ended: {}", layout_.topology.sites[cable.site].name, cable.name,
+  connected &= !peer.session.end();
+  hold(cable, connected ? Adjacency{true, peer.session.prepends(), peer.session.flows()} : Adjacency{});
+  if (connected) return true;
+  spdlog::info("BGP between {} and {} ended: {}", layout_.stations()[layout_.station_of(cable)].name,
+               layout_.topology.links[layout_.link_of(cable)].name,
                peer.session.end().value_or("the connection closed"));
   return false;
 }
 
-void BgpSpeakers::hold(LinkIndex link, internet::Announcement announcement) {
-  if (std::exchange(held_[link], announcement) != announcement) on_change_(link, announcement, Clock::now());
+void BgpSpeakers::hold(CableIndex cable, const Adjacency& adjacency) {
+  if (std::exchange(held_[cable], adjacency) != adjacency) on_change_(cable, adjacency, Clock::now());
 }
 
 }  // namespace seawall::lab::world

@@ -3,22 +3,26 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 #include <thread>
 
 #include "base/network_namespace.hpp"
-#include "lab/internet/policy.hpp"
 #include "lab/world/layout.hpp"
 #include "lab/world/neighbours/bgp_session.hpp"
+#include "lab/world/neighbours/ecmp.hpp"
 
 namespace seawall::lab::world {
 
 class BgpSpeakers {
  public:
-  /// Called on the speakers' thread whenever what a neighbour holds from its site has changed.
-  using Handler = std::function<void(LinkIndex link, internet::Announcement announcement, Instant at)>;
+  /// Called on the speakers' thread whenever what a neighbour holds from a machine has changed.
+  using Handler = std::function<void(CableIndex cable, const Adjacency& adjacency, Instant at)>;
 
   /// Listens in `routers`, which has every neighbour's address. The layout must outlive this.
   BgpSpeakers(const Layout& layout, const NetworkNamespace& routers, Handler on_change);
+
+  /// Stands for BFD: the machine at this cable has just died, and its session ends a second from now.
+  void miss_bfd(CableIndex cable);
 
  private:
   struct Peer {
@@ -27,16 +31,19 @@ class BgpSpeakers {
   };
 
   void run(const std::stop_token& stop);
+  void end_silent_sessions();
   void add_peer(UniqueFd socket);
   /// Returns whether the connection goes on.
-  bool serve(LinkIndex link, Peer& peer, bool readable);
-  void hold(LinkIndex link, internet::Announcement announcement);
+  bool serve(CableIndex cable, Peer& peer, bool readable);
+  void hold(CableIndex cable, const Adjacency& adjacency);
 
   const Layout& layout_;
   Handler on_change_;
   UniqueFd listener_;
-  std::map<LinkIndex, Peer> peers_;
-  std::vector<internet::Announcement> held_;
+  std::map<CableIndex, Peer> peers_;
+  std::vector<Adjacency> held_;
+  std::mutex mutex_;
+  std::multimap<Instant, CableIndex> bfd_expiries_;
   std::jthread thread_;
 };
 

@@ -46,7 +46,11 @@ void SflowAgents::poll(Duration uptime, const std::vector<LinkTotals>& totals) {
     agent.truth = totals[link];
     agent.sent += passed * noise(kSentNoise);
     agent.discarded += std::max(dropped, 0.0) * agent.bias * noise(kDiscardNoise);
-    if (!agent.held.empty()) send_(link, agent.held);
+    for (const CableIndex cable : layout_.cables_of(link)) {
+      const packet::Ip ip{.source = Layout::neighbour_address(cable).v4(),
+                          .destination = Layout::site_address(cable).v4()};
+      if (!agent.held.empty()) send_(cable, packet::build_udp(ip, kSflowPort, kSflowPort, agent.held));
+    }
     agent.held = datagram(link, agent, uptime);
   }
 }
@@ -71,12 +75,11 @@ Bytes SflowAgents::datagram(LinkIndex link, const Agent& agent, Duration uptime)
   append_words(sample, {sequence_, kPort, 1});
   append_record(sample, kGenericInterface, counters);
 
-  const packet::Ip ip{.source = Layout::neighbour_address(link).v4(),
-                      .destination = Layout::site_address(link).v4()};
+  const uint32_t agent_address = Layout::neighbour_address(layout_.first_cable(link)).v4();
   Bytes payload;
-  append_words(payload, {5, 1, ip.source, 0, sequence_, wrapped(to_milliseconds(uptime)), 1});
+  append_words(payload, {5, 1, agent_address, 0, sequence_, wrapped(to_milliseconds(uptime)), 1});
   append_record(payload, kCounterSample, sample);
-  return packet::build_udp(ip, kSflowPort, kSflowPort, payload);
+  return payload;
 }
 
 }  // namespace seawall::lab::world

@@ -8,8 +8,8 @@ namespace seawall::lab::world {
 
 class SflowAgents {
  public:
-  /// Takes an IP packet for a link's site.
-  using Send = std::function<void(LinkIndex link, ByteView packet)>;
+  /// Takes an IP packet for the machine at a cable. All of a site's get the counters of the whole link.
+  using Send = std::function<void(CableIndex cable, ByteView packet)>;
 
   /// The layout must outlive this.
   SflowAgents(const Layout& layout, Send send);

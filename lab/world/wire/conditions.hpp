@@ -8,13 +8,15 @@
 
 #include "lab/internet/policy.hpp"
 #include "lab/world/flood/forge.hpp"
+#include "lab/world/neighbours/flow_filter.hpp"
 
 namespace seawall::lab::world {
 
 /// One attack's packets on one link.
 struct FloodStream {
   std::shared_ptr<const Forge> forge;
-  double pps = 0;  ///< What the link lets through. The lab does not make packets only to drop them.
+  double pps =
+      0;  ///< What the link would let through. The lab makes no packet only for a full link to drop it.
   std::vector<internet::AttackSource> sources;
   internet::Weighted picks;  ///< Indexes into `sources`.
 };
@@ -22,6 +24,8 @@ struct FloodStream {
 struct LinkCondition {
   double pass = 1;  ///< The share of packets, clean or not, that get through to the site.
   std::vector<FloodStream> flood;
+  SharedFlowRoutes flows;  ///< Packets meet these before the link.
+  double policer_pass = 1;
 };
 
 struct BackhaulPath {

@@ -18,11 +18,14 @@ struct Volume {
   Volume& operator+=(const Volume& other) { return *this = *this + other; }
 };
 
+using Treated = std::array<Volume, kTreatmentCount>;  ///< By Treatment.
+
 /// What has come to one link since the start.
 struct LinkTotals {
-  Volume offered;
+  Volume offered;  ///< After Flowspec.
   Volume passed;
-  double flood_offered = 0;  ///< In packets, as is the next.
+  double flood_offered = 0;   ///< In packets, as are the next two.
+  double flood_upstream = 0;  ///< What Flowspec dropped of it.
   double flood_passed = 0;
 };
 
@@ -35,6 +38,11 @@ class Congestion {
   /// The attack's own times count from `zero_s`.
   void add_attack(const scenario::Attack& attack, double zero_s);
   void end_attacks() { floods_.clear(); }
+  /// The share of the site's machines that its routers send to, and so of its filter's capacity.
+  void set_machine_share(SiteIndex site, double share) { machine_shares_[site] = share; }
+
+  /// The routes in force, and all that routes on that link have treated so far.
+  void set_flows(LinkIndex link, SharedFlowRoutes flows, const Treated& clean, const Treated& flood);
 
   /// `clean` is all the clean traffic that each link has been offered so far. The result holds until the next
   /// call.
@@ -53,11 +61,28 @@ class Congestion {
     std::shared_ptr<const Forge> forge;
   };
 
+  /// How the latest packets were treated.
+  struct Mix {
+    Treated so_far;
+    Treated recent;
+
+    void follow(const Treated& totals);
+    [[nodiscard]] Volume part(Volume rate, Treatment treatment) const;
+  };
+
   struct LinkRates {
     Volume clean_so_far;
     Volume clean;
     Volume flood;
     double pass = 1;
+    SharedFlowRoutes flows;
+    Mix clean_mix;
+    Mix flood_mix;
+    double policer_pass = 1;
+
+    void police();
+    /// What the routes leave.
+    [[nodiscard]] Volume left(Volume rate, const Mix& mix) const;
   };
 
   void account(double span_s, const std::vector<Volume>& clean);
@@ -69,6 +94,7 @@ class Congestion {
   std::vector<Flood> floods_;
   std::vector<LinkRates> rates_;
   std::vector<LinkTotals> totals_;
+  std::vector<double> machine_shares_;
   std::vector<double> utilisation_;
   std::optional<double> updated_s_;
 };

@@ -29,33 +29,46 @@ bool is_ipv4(ByteView packet) {
   return packet.size() >= sizeof(Ipv4Header) && header_of(packet).version() == 4;
 }
 
-void answer_arp(LinkIndex link, ByteView frame, Outlet& outlet) {
+void answer_arp(CableIndex cable, ByteView frame, Outlet& outlet) {
   Arp arp{};
   if (frame.size() < sizeof(packet::EthernetHeader) + sizeof arp) return;
   const auto& ethernet = *reinterpret_cast<const packet::EthernetHeader*>(frame.data());
   std::memcpy(&arp, frame.data() + sizeof ethernet, sizeof arp);
   if (ethernet.type != packet::kEtherArp || arp.operation != kArpRequest) return;
-  if (arp.target != Layout::neighbour_address(link).v4()) return;
+  if (arp.target != Layout::neighbour_address(cable).v4()) return;
   arp.operation = kArpReply;
   std::swap(arp.sender, arp.target);
-  arp.target_mac = std::exchange(arp.sender_mac, frame_header(link, 0).source);
-  outlet.write({PortKind::link, link}, {reinterpret_cast<const std::uint8_t*>(&arp), sizeof arp},
+  arp.target_mac = std::exchange(arp.sender_mac, frame_header(cable, 0).source);
+  outlet.write({PortKind::link, cable}, {reinterpret_cast<const std::uint8_t*>(&arp), sizeof arp},
                packet::kEtherArp);
 }
 
 }  // namespace
 
-packet::EthernetHeader frame_header(LinkIndex link, std::uint16_t ether_type) {
+packet::EthernetHeader frame_header(CableIndex cable, std::uint16_t ether_type) {
   const auto mac = [&](std::uint8_t end) {
-    return packet::Mac{{2, 0, 0, end, static_cast<std::uint8_t>(link >> 8), static_cast<std::uint8_t>(link)}};
+    return packet::Mac{
+        {2, 0, 0, end, static_cast<std::uint8_t>(cable >> 8), static_cast<std::uint8_t>(cable)}};
   };
   packet::EthernetHeader header{.destination = mac(1), .source = mac(2)};
   header.type = ether_type;
   return header;
 }
 
+bool passes_upstream(const LinkCondition& link, ByteView packet, TreatmentTally& tally, Random& random) {
+  if (!link.flows) return true;
+  const Treatment treatment = treatment_of(*link.flows, packet);
+  const auto index = static_cast<size_t>(treatment);
+  tally.packets[index].fetch_add(1, std::memory_order_relaxed);
+  tally.bytes[index].fetch_add(sizeof(packet::EthernetHeader) + packet.size(), std::memory_order_relaxed);
+  return treatment == Treatment::pass || (treatment == Treatment::police && random.chance(link.policer_pass));
+}
+
 Forwarder::Forwarder(const Layout& layout, const traffic::Population& population, Taps taps)
-    : layout_(layout), taps_(std::move(taps)), tallies_(layout.topology.links.size()) {
+    : layout_(layout),
+      taps_(std::move(taps)),
+      tallies_(layout.topology.links.size()),
+      bgp_sent_ms_(layout.cable_count()) {
   const auto add_all = [&](const std::vector<traffic::SourceHost>& hosts) {
     for (const auto& host : hosts) add_outsider(host, host.witness(layout.placement.witnesses));
   };
@@ -93,8 +106,8 @@ void Forwarder::handle_sent(Port from, ByteView bytes, const Turn& turn) {
   if (from.kind == PortKind::station) {
     cross_backhaul(from.index, bytes, turn);
   } else if (from.kind == PortKind::routers) {
-    if (const auto link = layout_.link_at(header.destination)) {
-      turn.outlet.write({PortKind::link, *link}, bytes, kEtherIpv4);
+    if (const auto cable = layout_.cable_at(header.destination)) {
+      turn.outlet.write({PortKind::link, *cable}, bytes, kEtherIpv4);
     }
   } else if (const auto sender = outsider_at(header.source);
              sender && header.destination == kServiceAddress) {
@@ -102,23 +115,23 @@ void Forwarder::handle_sent(Port from, ByteView bytes, const Turn& turn) {
   }
 }
 
-void Forwarder::leave_site(LinkIndex link, ByteView frame, const Turn& turn) {
+void Forwarder::leave_site(CableIndex cable, ByteView frame, const Turn& turn) {
   ByteView packet = packet::ip_of_frame(frame);
-  const SiteIndex site = layout_.topology.links[link].site;
-  taps_.leaving(static_cast<int>(site), is_ipv4(packet) ? packet : frame);
-  if (!is_ipv4(packet)) return answer_arp(link, frame, turn.outlet);
+  const StationIndex station = layout_.station_of(cable);
+  taps_.leaving(static_cast<int>(station), is_ipv4(packet) ? packet : frame);
+  if (!is_ipv4(packet)) return answer_arp(cable, frame, turn.outlet);
   const Ipv4Header& header = header_of(packet);
 
-  if (header.destination == Layout::neighbour_address(link).v4()) {
+  if (header.destination == Layout::neighbour_address(cable).v4()) {
     const auto tcp = packet::parse_tcp(packet);
     if (tcp && tcp->options.timestamps &&
         (tcp->payload.size() > kBgpKeepaliveBytes || (tcp->flags & packet::kFin) != 0)) {
-      tallies_[link].bgp_sent_ms = tcp->options.timestamps->value;
+      bgp_sent_ms_[cable] = tcp->options.timestamps->value;
     }
     turn.outlet.write(kRoutersPort, packet, kEtherIpv4);
   } else if (const auto to = outsider_at(header.destination)) {
     packet = packet.first(std::clamp<size_t>(header.total_bytes, sizeof header, packet.size()));
-    turn.outlet.send(to->machine, to->port, packet, delay_between(to->network, site));
+    turn.outlet.send(to->machine, to->port, packet, delay_between(to->network, layout_.site_of(station)));
   }
 }
 
@@ -128,7 +141,7 @@ void Forwarder::enter_internet(const Outsider& from, ByteView packet, const Turn
   const LinkIndex link = from.flips && header_of(packet).id % 2 == 1 ? route.alternate : route.link;
   if (link == internet::kNoLink) return taps_.client(history::kNoSite, Fate::no_route, packet);
   const SiteIndex site = layout_.topology.links[link].site;
-  turn.outlet.send(layout_.stations()[site].machine, {PortKind::link, link}, packet,
+  turn.outlet.send(layout_.holder_of(site), {PortKind::link, layout_.first_cable(link)}, packet,
                    delay_between(from.network, site));
 }
 
@@ -143,7 +156,7 @@ void Forwarder::cross_backhaul(StationIndex from, ByteView packet, const Turn& t
 void Forwarder::handle_arrival(Port at, ByteView packet, const Turn& turn) {
   if (!is_ipv4(packet)) return;
   if (at.kind == PortKind::link) {
-    reach_link(at.index, packet, turn);
+    reach_link(layout_.link_of(at.index), packet, turn);
   } else if (at.kind == PortKind::station) {
     reach_station(at.index, packet, turn);
   } else {
@@ -155,14 +168,21 @@ bool Forwarder::gets_through(LinkIndex link, ByteView packet, const Turn& turn) 
   tallies_[link].clean_packets.fetch_add(1, std::memory_order_relaxed);
   tallies_[link].clean_bytes.fetch_add(sizeof(packet::EthernetHeader) + packet.size(),
                                        std::memory_order_relaxed);
-  return turn.random.chance(turn.conditions.links[link].pass);
+  const LinkCondition& condition = turn.conditions.links[link];
+  return passes_upstream(condition, packet, tallies_[link].clean_treated, turn.random) &&
+         turn.random.chance(condition.pass);
+}
+
+CableIndex Forwarder::next_hop(LinkIndex link, ByteView packet) const {
+  return layout_.first_cable(link) +
+         pick_next_hop(tallies_[link].next_hops.load(std::memory_order_relaxed), packet);
 }
 
 void Forwarder::reach_link(LinkIndex link, ByteView packet, const Turn& turn) {
+  const CableIndex cable = next_hop(link, packet);
   const bool passes = gets_through(link, packet, turn);
-  taps_.client(static_cast<int>(layout_.topology.links[link].site), passes ? Fate::delivered : Fate::lost,
-               packet);
-  if (passes) turn.outlet.write({PortKind::link, link}, packet, kEtherIpv4);
+  taps_.client(static_cast<int>(layout_.station_of(cable)), passes ? Fate::delivered : Fate::lost, packet);
+  if (passes) turn.outlet.write({PortKind::link, cable}, packet, kEtherIpv4);
 }
 
 void Forwarder::reach_station(StationIndex station, ByteView packet, const Turn& turn) {
@@ -170,7 +190,7 @@ void Forwarder::reach_station(StationIndex station, ByteView packet, const Turn&
     // It suffers the fullest link's loss, but adds no load: rules and leases are not scaled down as links
     // are.
     double pass = 1;
-    for (const LinkIndex link : layout_.topology.sites[station].links) {
+    for (const LinkIndex link : layout_.topology.sites[layout_.site_of(station)].links) {
       pass = std::min(pass, turn.conditions.links[link].pass);
     }
     if (!turn.random.chance(pass)) return;

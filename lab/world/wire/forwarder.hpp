@@ -1,20 +1,22 @@
 // What the internet and the backhaul do with each packet, free of devices and clocks.
 //
-//   clients --(the network's route, distance)--> link --(its loss)--> site
-//   clients <--(distance, a small MTU)---------- link <-------------- site     the tap is here
-//   routers <---------(BGP and sFlow, never lost)--> link
-//   station <--(distance, loss, partitions)--> station
+//   clients --(the network's route, distance)--> link --(its loss, ECMP)--> a site's machine
+//   clients <--(distance, a small MTU)---------- link <-------------------- a site's machine   the tap is
+//   here routers <---------(BGP and sFlow, never lost)--> link station <--(distance, loss, partitions)-->
+//   station
 #pragma once
 
 #include <atomic>
 
 #include "lab/history/records.hpp"
+#include "lab/world/neighbours/ecmp.hpp"
 #include "lab/world/wire/conditions.hpp"
 #include "lab/world/wire/ports.hpp"
 
 namespace seawall::lab::world {
 
-/// Watchers at the boundary. Many threads call them at once, with IP packets.
+/// Watchers at the boundary. Many threads call them at once, with IP packets. `site` is the number of a
+/// site's machine.
 struct Taps {
   std::function<void(int site, ByteView packet)> leaving;
   std::function<void(int site, history::Fate fate, ByteView packet)> client;
@@ -37,6 +39,15 @@ struct Turn {
   Outlet& outlet;
 };
 
+/// What a neighbour's Flowspec routes have made of packets so far, by Treatment.
+struct TreatmentTally {
+  std::array<std::atomic<std::uint64_t>, kTreatmentCount> packets;
+  std::array<std::atomic<std::uint64_t>, kTreatmentCount> bytes;
+};
+
+/// Whether the link's Flowspec routes let the packet by.
+bool passes_upstream(const LinkCondition& link, ByteView packet, TreatmentTally& tally, Random& random);
+
 /// Totals of one link, towards its site.
 struct alignas(64) LinkTally {
   std::atomic<std::uint64_t> clean_packets;  ///< Offered, so before any loss.
@@ -45,12 +56,13 @@ struct alignas(64) LinkTally {
   /// Of those, segments with the addresses and ports of an open connection, which no site can tell from its
   /// own.
   std::atomic<std::uint64_t> flood_on_open_flows;
-  /// The TCP timestamp of the last news that the site sent on BGP: milliseconds of the monotonic clock.
-  std::atomic<std::uint32_t> bgp_sent_ms;
+  TreatmentTally clean_treated;
+  TreatmentTally flood_treated;
+  std::atomic<MachineSet> next_hops = 1;  ///< What the neighbour's router now sends to.
 };
 
-/// The header of a frame from a link's neighbour to its site.
-packet::EthernetHeader frame_header(LinkIndex link, std::uint16_t ether_type);
+/// The header of a frame from a neighbour to a site's machine.
+packet::EthernetHeader frame_header(CableIndex cable, std::uint16_t ether_type);
 
 /// Any thread may use it.
 class Forwarder {
@@ -60,10 +72,13 @@ class Forwarder {
 
   /// For what a device has sent: a frame from a link's, and an IP packet from any other.
   void handle_sent(Port from, ByteView bytes, const Turn& turn);
-  /// For an IP packet at the end of its way.
+  /// For an IP packet at the end of its way. One for a link comes to its first cable, and the router picks.
   void handle_arrival(Port at, ByteView packet, const Turn& turn);
 
   LinkTally& tally(LinkIndex link) { return tallies_[link]; }
+  [[nodiscard]] CableIndex next_hop(LinkIndex link, ByteView packet) const;
+  /// The TCP timestamp of the last news that the machine sent on BGP: milliseconds of the monotonic clock.
+  [[nodiscard]] std::uint32_t bgp_sent_ms(CableIndex cable) const { return bgp_sent_ms_[cable]; }
 
  private:
   /// A real host outside the mesh.
@@ -78,7 +93,7 @@ class Forwarder {
   void add_outsider(const traffic::SourceHost& host, int machine);
   [[nodiscard]] std::optional<Outsider> outsider_at(std::uint32_t address) const;
   [[nodiscard]] Duration delay_between(NetworkIndex network, SiteIndex site) const;
-  void leave_site(LinkIndex link, ByteView frame, const Turn& turn);
+  void leave_site(CableIndex cable, ByteView frame, const Turn& turn);
   void enter_internet(const Outsider& from, ByteView packet, const Turn& turn) const;
   void cross_backhaul(StationIndex from, ByteView packet, const Turn& turn) const;
   void reach_link(LinkIndex link, ByteView packet, const Turn& turn);
@@ -90,6 +105,7 @@ class Forwarder {
   Taps taps_;
   absl::flat_hash_map<std::uint32_t, Outsider> outsiders_;
   std::vector<LinkTally> tallies_;
+  std::vector<std::atomic<std::uint32_t>> bgp_sent_ms_;
 };
 
 }  // namespace seawall::lab::world

@@ -198,9 +198,10 @@ void Lane::flood_some_links(const Conditions& conditions) {
     }
   });
   on_behalf_of(history::Role::site, [&] {
-    Batch::unpack(flood_.bytes(), [&](Port link, ByteView packet, std::uint16_t ether_type) {
-      if (setup_.devices.write(link, packet, ether_type))
-        setup_.forwarder.tally(link.index).flood_packets.fetch_add(1, std::memory_order_relaxed);
+    Batch::unpack(flood_.bytes(), [&](Port cable, ByteView packet, std::uint16_t ether_type) {
+      if (setup_.devices.write(cable, packet, ether_type))
+        setup_.forwarder.tally(setup_.layout.link_of(cable.index))
+            .flood_packets.fetch_add(1, std::memory_order_relaxed);
     });
   });
   flood_.clear();
@@ -224,7 +225,8 @@ void Lane::make_flood(LinkIndex link, const Conditions& conditions, Debt& debt) 
       draw -= stream++->pps;
     }
     const Bytes packet = stream->forge->make(stream->sources[stream->picks.draw(random_)], random_);
-    flood_.add({PortKind::link, link}, packet, packet::kEtherIpv4);
+    if (!passes_upstream(condition, packet, tally.flood_treated, random_)) continue;
+    flood_.add({PortKind::link, setup_.forwarder.next_hop(link, packet)}, packet, packet::kEtherIpv4);
     if (is_on_open_flow(packet, *conditions.open_flows)) ++tally.flood_on_open_flows;
   }
   debt.packets -= count;

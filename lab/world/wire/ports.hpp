@@ -1,4 +1,4 @@
-// The lab's devices, numbered: each link's, each station's on the backhaul, the neighbours' routers, the two
+// The lab's devices, numbered: each cable's, each station's on the backhaul, the neighbours' routers, the two
 // client namespaces, and one for each network's visitor.
 #pragma once
 
@@ -10,7 +10,7 @@ enum class PortKind : std::uint8_t { link, station, routers, clients, visitor };
 
 struct Port {
   PortKind kind = PortKind::link;
-  std::uint32_t index = 0;  ///< A link, a station or a network.
+  std::uint32_t index = 0;  ///< A cable, a station or a network.
 
   bool operator==(const Port&) const = default;
 };
@@ -29,7 +29,7 @@ template <class Item>
 class ByPort {
  public:
   explicit ByPort(const Layout& layout)
-      : items_{std::vector<Item>(layout.topology.links.size()), std::vector<Item>(layout.stations().size()),
+      : items_{std::vector<Item>(layout.cable_count()), std::vector<Item>(layout.stations().size()),
                std::vector<Item>(1), std::vector<Item>(2),
                std::vector<Item>(layout.topology.networks.size())} {}
 

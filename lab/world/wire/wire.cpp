@@ -12,7 +12,8 @@ constexpr double kFloodPpsPerLane = 100'000;
 /// Likewise. A request passes a device six times: once at its client and its application, and twice at its
 /// site and its gateway.
 constexpr double kPassesPerSecondPerLane = 18'000;
-/// An idle site sends and receives 400 packets a second. A lane that is not needed only adds wake-ups.
+/// An idle machine of a site sends and receives 400 packets a second. A lane that is not needed only adds
+/// wake-ups.
 constexpr double kSitesPerLane = 60;
 
 double share_here(const Layout& layout, Role role) {
@@ -33,7 +34,7 @@ std::vector<double> local_capacities(const Layout& layout) {
   std::vector<double> capacities;
   capacities.reserve(layout.topology.sites.size());
   for (const internet::Site& site : layout.topology.sites)
-    capacities.push_back(layout.is_here(capacities.size()) ? site.capacity_mpps : 0);
+    capacities.push_back(layout.holds(capacities.size()) ? site.capacity_mpps : 0);
   return capacities;
 }
 
@@ -56,7 +57,8 @@ size_t lanes_for(const Layout& layout) {
   const double clients = layout.placement.is_witness() ? 1.0 / layout.placement.witnesses : 0;
   const double passes =
       clients + 2 * sites + 2 * share_here(layout, Role::gateway) + share_here(layout, Role::application);
-  const double wanted = sites * std::max(flood_pps / kFloodPpsPerLane, scenario.sites.count / kSitesPerLane) +
+  const double wanted = sites * std::max(flood_pps / kFloodPpsPerLane,
+                                         scenario.count_of(scenario::NodeKind::machine) / kSitesPerLane) +
                         passes * peak_rps(scenario) / layout.scale / kPassesPerSecondPerLane;
   return std::clamp<size_t>(std::ceil(wanted), 1, std::max(usable_cores() * 3 / 4, 1));
 }
@@ -86,7 +88,8 @@ Wire::Wire(const Layout& layout, const traffic::Population& population, Taps tap
 }
 
 Lane& Wire::lane_of(Port port, size_t queue) const {
-  if (port.kind == PortKind::link) return *lanes_[lane_of_site_[layout_.topology.links[port.index].site]];
+  if (port.kind == PortKind::link)
+    return *lanes_[lane_of_site_[layout_.site_of(layout_.station_of(port.index))]];
   return *lanes_[(port.index + queue) % lane_count_];
 }
 
@@ -122,8 +125,8 @@ void Wire::stop() {
   for (const auto& lane : lanes_) lane->stop();
 }
 
-void Wire::inject(LinkIndex link, ByteView packet) {
-  devices_.write({PortKind::link, link}, packet, packet::kEtherIpv4);
+void Wire::inject(CableIndex cable, ByteView packet) {
+  devices_.write({PortKind::link, cable}, packet, packet::kEtherIpv4);
 }
 
 BorrowedCpu Wire::borrowed_cpu() const {

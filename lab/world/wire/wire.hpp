@@ -27,10 +27,11 @@ class Wire {
   /// Ends the threads, so that no tap is called again.
   void stop();
 
-  /// Writes an IP packet to a link at once, however full that is. Any thread may call it.
-  void inject(LinkIndex link, ByteView packet);
+  /// Writes an IP packet to a cable at once, however full its link is. Any thread may call it.
+  void inject(CableIndex cable, ByteView packet);
 
   LinkTally& tally(LinkIndex link) { return forwarder_.tally(link); }
+  [[nodiscard]] std::uint32_t bgp_sent_ms(CableIndex cable) const { return forwarder_.bgp_sent_ms(cable); }
   /// The longest that a packet has been kept past its time since the last call.
   Duration take_worst_lateness();
   [[nodiscard]] BorrowedCpu borrowed_cpu() const;

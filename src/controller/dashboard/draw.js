@@ -46,11 +46,19 @@ export function bar(share, colour = tone(share)) {
   return html("div", `bar ${colour}`, level);
 }
 
-/** @param {number[]} values @param {number} room How many values span the width. */
-export function sparkline(values, room) {
-  const top = Math.max(...values, Number.MIN_VALUE);
-  const points = values.map((value, index) => `${room - values.length + index},${1 - value / top}`);
-  return svg("svg", { viewBox: `0 -0.1 ${room} 1.2`, preserveAspectRatio: "none" }, svg("polyline", { points: points.join(" ") }));
+/** @param {number[]} ages In seconds. @param {number[]} values @param {number} span The age at the left edge. @param {number} top @param {string} colour */
+export function graph(ages, values, span, top, colour) {
+  const points = values.map((value, index) => `${(span - ages[index]).toFixed(0)},${(1 - value / top).toFixed(3)}`);
+  return svg("svg", { viewBox: `0 -0.1 ${span} 1.2`, preserveAspectRatio: "none", class: colour || "good" },
+    svg("polyline", { points: points.join(" ") }));
+}
+
+/**
+ * The longest that is measured is 10 s.
+ * @param {number} seconds
+ */
+export function wait(seconds) {
+  return seconds >= 10 ? "over 10 s" : seconds >= 1 ? `${seconds.toFixed(1)} s` : `${Math.round(1000 * seconds)} ms`;
 }
 
 /**
@@ -59,7 +67,7 @@ export function sparkline(values, room) {
  */
 export function si(value, unit = "") {
   const step = Math.min(4, Math.max(0, Math.floor(Math.log10(value || 1) / 3)));
-  const digits = step === 0 ? Math.round(value) : Number((value / 1000 ** step).toPrecision(3));
+  const digits = step === 0 ? Number(value.toFixed(value < 10 ? 1 : 0)) : Number((value / 1000 ** step).toPrecision(3));
   return `${digits} ${["", "k", "M", "G", "T"][step]}${unit}`.trim();
 }
 

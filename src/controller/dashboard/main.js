@@ -1,5 +1,7 @@
 // Reads the API once a second, works out one view of the mesh, and has each panel draw it.
 
+import { drawAttacks } from "./attacks.js";
+import { drawClients } from "./clients.js";
 import { fill, html, si, sum } from "./draw.js";
 import { drawMap } from "./map.js";
 import { panels } from "./panels.js";
@@ -25,24 +27,24 @@ function rateOf(node, name, total = 0) {
   return rate;
 }
 
-/** @param {any} site @param {any} steering */
-function viewSite(site, steering) {
+/** @param {any} site Or one of its machines. @param {any} planned What steering says of it. */
+function viewSite(site, planned) {
   /** @type {any[]} */
   const loads = (site.up && site.steering?.links) || [];
   /** @type {any[]} */
   const sessions = (site.up && site.bgp?.sessions) || [];
   const bits = sum(loads, (link) => link.offered_gbps * 1e9);
   const packets = sum(loads, (link) => link.offered_mpps * 1e6);
-  const planned = steering?.sites.find((/** @type {any} */ other) => other.name === site.name);
   const announcing = sessions.some((session) => session.exporting);
   const leased = site.up && site.rules?.lease_s > 0;
+  const machines = site.machines ? ` from ${site.machines_in_service} of ${site.machines.length}` : "";
   return {
     name: String(site.name),
     location: /** @type {number[]} */ (site.location),
     up: Boolean(site.up),
     capacity: site.capacity_gbps * 1e9,
     fullness: Math.max(bits / 1e9 / site.capacity_gbps, packets / 1e6 / site.capacity_mpps, site.up ? planned?.utilisation ?? 0 : 0),
-    state: !site.up ? "down" : announcing ? "announcing" : planned?.drained ? "drained" : leased ? "withdrawn" : "no lease",
+    state: !site.up ? "down" : announcing ? `announcing${machines}` : planned?.drained || site.steering?.drained ? "drained" : leased ? "withdrawn" : "no lease",
     ruleVersion: site.rules?.enforced,
     links: sessions.map(({ neighbour, established }) => ({
       name: String(neighbour),
@@ -68,45 +70,54 @@ function viewOrigin(origin) {
   };
 }
 
-/** @param {any} status @param {any} steering */
-function makeView(status, steering) {
+/** @param {any} status @returns {any[]} */
+function machinesOf(status) {
+  return status.sites.flatMap((/** @type {any} */ site) => site.machines ?? [site]);
+}
+
+/** @param {any} status @param {any} steering @param {any} history @param {any} attacks */
+function makeView(status, steering, history, attacks) {
   /** @type {any[]} */
   const sites = status.sites;
   /** @type {Map<string, number>} */
   const drops = new Map();
-  for (const site of sites) {
+  for (const machine of machinesOf(status)) {
     for (const reason of status.drop_reasons) {
-      drops.set(reason, (drops.get(reason) ?? 0) + rateOf(site, reason, site.filter?.packets[reason]));
+      drops.set(reason, (drops.get(reason) ?? 0) + rateOf(machine, reason, machine.filter?.packets[reason]));
     }
   }
   const leader = status.controllers.find((/** @type {any} */ controller) => controller.name === status.leader);
   return {
-    status, steering, drops,
-    refusedSyns: sum(sites, (site) => rateOf(site, "syn_refused", site.filter?.packets.syn_refused)),
+    status, steering, history, attacks, drops,
+    refusedSyns: sum(machinesOf(status), (machine) => rateOf(machine, "syn_refused", machine.filter?.packets.syn_refused)),
     rules: leader?.rules?.capacity === undefined ? undefined : leader.rules,
-    sites: sites.map((site) => viewSite(site, steering)).sort((a, b) => b.fullness - a.fullness),
+    sites: sites.map((site) => ({
+      ...viewSite(site, steering?.sites.find((/** @type {any} */ other) => other.name === site.name)),
+      machines: /** @type {any[]} */ (site.machines ?? []).map((machine) => viewSite(machine, undefined)),
+    })).sort((a, b) => b.fullness - a.fullness),
     origins: /** @type {any[]} */ (status.origins).map(viewOrigin),
-    sources: sites.filter((site) => site.up)
-      .flatMap((site) => (site.filter?.top_sources ?? []).map((/** @type {any} */ source) => ({ ...source, site: site.name })))
-      .sort((a, b) => b.packets_per_s - a.packets_per_s),
   };
 }
 
 /** @param {View} view */
-function condition({ status, steering, sites, origins, refusedSyns }) {
+function condition({ status, steering, sites, origins, refusedSyns, attacks }) {
   /** @type {any[]} */
-  const nodes = [...status.sites, ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways), ...status.controllers];
+  const nodes = [...machinesOf(status), ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways), ...status.controllers];
   const down = sum(nodes, (node) => Number(!node.up));
   const silent = sum(nodes, (node) => Number(node.up && node.report_age_s > STALE_REPORT_S));
   const full = sum(sites, (site) => Number(site.fullness > 1));
   const unready = nodes.filter((node) => node.up && node.lacks?.length > 0);
   const refused = refusedSyns + sum(origins, (origin) => origin.refused);
+  const isPaused = !status.traffic.flood.attack && !status.traffic.bots.attack &&
+    attacks?.attacks.some((/** @type {any} */ attack) => attack.end_unix_s === null);
   const troubles = [
+    ...status.traffic.troubles,
     status.leader ? "" : "No controller leads",
     sites.some((site) => site.announcing) ? "" : "No site announces",
-    full > 0 ? `Under attack, ${full} of ${sites.length} sites over capacity` : steering?.phase === "attack" ? "Holding the attack plan" : "",
+    full > 0 ? `${full} of ${sites.length} sites over capacity` : steering?.phase === "attack" ? "Holding the attack plan" : "",
     nodes.some((node) => node.up && node.proxy?.under_siege) ? "Under siege" : "",
     refused > 0 ? `Refusing ${si(refused, "/s")}` : "",
+    isPaused ? "An attack has paused or just ended" : "",
     down > 0 ? `${down} down` : "",
     silent > 0 ? `${silent} not reporting` : "",
     unready.length > 1 ? `${unready.length} not ready` : unready.map((node) => `${node.name} lacks ${node.lacks.join("; ")}`).join(),
@@ -125,13 +136,20 @@ async function read(path) {
   return response.json();
 }
 
+let refreshes = 0;
+/** @type {any} */
+let history;
+
 async function refresh() {
   try {
-    const [status, steering] = await Promise.all([read("v1/status"), read("v1/steering").catch(() => undefined)]);
-    const view = makeView(status, steering);
+    const [status, steering, attacks] = await Promise.all([read("v1/status"),
+      ...["v1/steering", "v1/attacks?count=20"].map((path) => read(path).catch(() => undefined))]);
+    if (refreshes % 5 === 0) history = await read("v1/history");
+    refreshes++;
+    const view = makeView(status, steering, history, attacks);
     fill("mesh", status.name);
     fill("condition", ...condition(view));
-    for (const draw of [drawMap, ...panels]) draw(view);
+    for (const draw of [drawClients, drawAttacks, drawMap, ...panels]) draw(view);
     document.body.className = "";
   } catch (error) {
     fill("condition", html("span", "bad", `Not up to date: ${error}`));

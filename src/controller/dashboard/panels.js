@@ -1,34 +1,9 @@
 // Each function draws one panel from the present view of the mesh.
 
-import { bar, fill, html, percent, si, sparkline, sum, table, tone } from "./draw.js";
+import { largestFirst } from "./attacks.js";
+import { bar, fill, html, percent, si, sum, table, tone } from "./draw.js";
 
 /** @typedef {import("./main.js").View} View */
-
-const HISTORY_LENGTH = 120;
-/** @type {Map<string, number[]>} */
-const history = new Map();
-
-/** @param {View} view */
-function drawFigures({ sites, origins, drops, steering, rules }) {
-  /** @param {string} label @param {number} value @param {string} text */
-  const figure = (label, value, text) => {
-    const values = [...(history.get(label) ?? []), value].slice(-HISTORY_LENGTH);
-    history.set(label, values);
-    return html("div", "", html("span", "faint", label), html("strong", "", text), sparkline(values, HISTORY_LENGTH));
-  };
-  const bits = sum(sites, (site) => site.bits);
-  const dropped = sum([...drops.values()], (rate) => rate);
-  const requests = sum(origins, (origin) => origin.granted);
-  const announcing = sum(sites, (site) => Number(site.announcing));
-  const missed = steering?.missed_share ?? 0;
-  fill("figures",
-    figure("Offered", bits, si(bits, "bit/s")),
-    figure("Dropped by filters", dropped, si(dropped, "pps")),
-    figure("Requests to origins", requests, si(requests, "/s")),
-    figure("Requests late (estimate)", missed, steering ? percent(missed, 1) : "–"),
-    figure("Sites announcing", announcing, `${announcing} of ${sites.length}`),
-    figure("Rule lag", rules?.lag_s ?? 0, rules ? `${Math.round(1000 * rules.lag_s)} ms` : "–"));
-}
 
 /** @param {View} view */
 function drawOrigins({ origins, refusedSyns }) {
@@ -43,8 +18,8 @@ function drawOrigins({ origins, refusedSyns }) {
 function drawRules({ rules, sites }) {
   if (!rules) return fill("rules", html("p", "warn", "No controller leads, so rules cannot change."));
   const leased = sum(sites, (site) => Number(site.leased));
-  fill("rules", table(["In force", "Acknowledged", "Sites with a lease"], [[
-    `${si(rules.rules)} of ${si(rules.capacity)}`, `version ${rules.acknowledged}`,
+  fill("rules", table(["In force", "Acknowledged", "Lag", "Leased sites"], [[
+    `${si(rules.rules)} of ${si(rules.capacity)}`, `version ${rules.acknowledged}`, `${Math.round(1000 * (rules.lag_s ?? 0))} ms`,
     html("span", leased < sites.length ? "warn" : "", `${leased} of ${sites.length}`)]]));
 }
 
@@ -80,15 +55,17 @@ function drawDrops({ drops }) {
 }
 
 /** @param {View} view */
-function drawSources({ sources }) {
-  fill("sources", table(["Source", "Site", "Packets/s", "Dropped"], sources.slice(0, 20).map((source) =>
-    [source.source, source.site, si(source.packets_per_s), percent(source.dropped_share)])));
+function drawSources({ status: { traffic } }) {
+  fill("sources", table(["Source", "Kind", "Rate"], [
+    ...largestFirst(traffic.bots.sources).map(([source, rate]) => [source, "bot", si(rate, "/s")]),
+    ...largestFirst(traffic.flood.sources).map(([source, rate]) => [source, "flood", si(rate, "pps")])]));
 }
 
 /** @param {View} view */
 function drawSites({ sites }) {
-  fill("sites", table(["Site", "State", "Full", "", "Offered", "", "Capacity", "Rules", "Neighbours"], sites.map((site) => [
-    site.name, html("span", site.announcing ? "good" : site.up ? "warn" : "bad", site.state),
+  fill("sites", table(["Site", "State", "Full", "", "Offered", "", "Capacity", "Rules", "Neighbours"],
+    sites.flatMap((site) => [site, ...site.machines]).map((site) => [
+    html("span", sites.some((other) => other === site) ? "" : "machine", site.name), html("span", site.announcing ? "good" : site.up ? "warn" : "bad", site.state),
     html("span", tone(site.fullness), percent(site.fullness)), bar(site.fullness),
     si(site.bits, "bit/s"), si(site.packets, "pps"), si(site.capacity, "bit/s"), String(site.ruleVersion ?? "–"),
     html("span", "", ...site.links.map(({ name, state }) =>
@@ -96,4 +73,4 @@ function drawSites({ sites }) {
         state === "announce" ? name : `${name} ${state}`)))])));
 }
 
-export const panels = [drawFigures, drawOrigins, drawRules, drawControllers, drawDecisions, drawDrops, drawSources, drawSites];
+export const panels = [drawOrigins, drawRules, drawControllers, drawDecisions, drawDrops, drawSources, drawSites];

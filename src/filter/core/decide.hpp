@@ -6,6 +6,7 @@
 
 #include "filter/core/flow_lookup.hpp"
 #include "filter/core/inspect.hpp"
+#include "filter/core/syn_limit.hpp"
 
 namespace seawall::filter {
 
@@ -47,10 +48,6 @@ class Judge {
     Verdict verdict = seen_.verdict;
     if (verdict == Verdict::host) return for_host();
     if (is_forwarded(verdict)) verdict = recognise();
-#ifdef __bpf__
-    // BPF cannot prefetch. Reading the meter now lets its cache miss overlap those of the rules.
-    if (verdict == Verdict::syn_answered) load(state().scratch.syns[syn_meter(state(), seen_.source)]);
-#endif
 
     // A frame that is dropped anyway is spared the lookup, unless some rule wants to count it.
     const bool is_wanted = !is_dropped(verdict);
@@ -62,7 +59,7 @@ class Judge {
     // It may draw a reset, which counts among the answers that a forger can aim at one network.
     decision_.is_shown =
         is_stray && (ruling_of(decider) == Ruling::none || ruling_of(decider) == Ruling::allow) &&
-        charge(state().scratch.syns[syn_meter(state(), seen_.source)], state().policy.syn_rate, now_ns());
+        admits(Limit::syns, network_of(seen_.source), state().policy.syn_rate);
     if (!is_wanted) return verdict;
 
     decision_.time_ns = memory_.now_ns();
@@ -94,17 +91,15 @@ class Judge {
 
   Verdict for_host() {
     if (seen_.stranger == 0) return Verdict::host;
-    uint64_t& meter = meter_of(state().scratch.host, state(), seen_.stranger);
     // IPv4, link-local IPv6 and other IPv6 have meters apart, and so have answers. So a flood shuts out
     // neither neighbour discovery nor an operator who has logged in.
     constexpr uint64_t kLinkLocal = 0xfe80 >> 6;
     const uint64_t first_ten_bits = seen_.stranger >> 46 & 0x3ff;
     const uint64_t family = first_ten_bits == 0 ? 0 : first_ten_bits == kLinkLocal ? 1 : 2;
-    const uint64_t kind = opaque(family + (seen_.is_awaited ? 4 : 0)) & 7;
+    const uint64_t kind = family + (seen_.is_awaited ? 4 : 0);
     decision_.time_ns = memory_.now_ns();
-    const bool is_over =
-        !charge(meter, state().policy.host_rate, now_ns()) ||
-        !charge(state().scratch.all_strangers[kind], state().policy.all_strangers_rate, now_ns());
+    const bool is_over = !admits(Limit::host, seen_.stranger, state().policy.host_rate) ||
+                         !admits(Limit::all_strangers, kind, state().policy.all_strangers_rate);
     return is_over && enforce(Verdict::host_limit) ? Verdict::host_limit : Verdict::host;
   }
 
@@ -152,24 +147,30 @@ class Judge {
   /// Only packets that prove their source are charged to it, so forging an address cannot use up its share.
   Verdict for_segment(Verdict verdict, bool is_allowed) {
     const Policy& policy = state().policy;
-    Scratch& scratch = state().scratch;
     if (seen_.ip_bytes > kMaxForwardedBytes) return Verdict::oversized;
-    const auto exceeds = [&](Meters& meters, uint64_t key, Rate rate, Verdict limit) {
-      return !is_allowed && !charge(meter_of(meters, state(), key), rate, now_ns()) && enforce(limit);
+    const auto exceeds = [&](Limit limit, uint64_t sender, Rate rate, Verdict drop) {
+      return !is_allowed && !admits(limit, sender, rate) && enforce(drop);
     };
-    if (exceeds(scratch.flows, flow_key(), policy.flow_rate, Verdict::flow_limit)) return Verdict::flow_limit;
+    const uint64_t flow = flow_key() >> 16 << 8 | seen_.service_index;
+    if (exceeds(Limit::flow, flow, policy.flow_rate, Verdict::flow_limit)) return Verdict::flow_limit;
     const Rate source_rate = {policy.source_rate.interval_ns << (load(state().source_halvings) & 15),
                               policy.source_rate.burst_ns};
-    if (exceeds(scratch.sources, seen_.flow.client, source_rate, Verdict::source_limit)) {
+    if (exceeds(Limit::source, seen_.flow.client, source_rate, Verdict::source_limit)) {
       return Verdict::source_limit;
     }
     if (verdict != Verdict::handshake) return verdict;
-    if (exceeds(scratch.handshakes, seen_.flow.client, policy.handshake_rate, Verdict::handshake_limit)) {
+    if (exceeds(Limit::handshakes, seen_.flow.client, policy.handshake_rate, Verdict::handshake_limit)) {
       return Verdict::handshake_limit;
     }
     const uint64_t tag = handshake_tag(state(), seen_);
+    if (load(recent_handshake(state(), tag)) == tag) return verdict;
     store(recent_handshake(state(), tag), tag);
+    refund_syn(memory_, seen_.flow.client, now_ns());
     return verdict;
+  }
+
+  [[nodiscard]] bool admits(Limit limit, uint64_t sender, Rate rate) const {
+    return memory_.charge_sender(meter_key(limit, sender), rate, now_ns()) != 0;
   }
 
   /// Whether to go through with a drop that count-only mode would waive.

@@ -15,6 +15,7 @@ constexpr uint32_t kMaxHostPorts = 8;
 constexpr uint32_t kMaxForwardedBytes = 1500;
 constexpr uint32_t kShortSampleBytes = 152;
 constexpr uint32_t kMaxSampledBytes = 1536;
+constexpr uint32_t kMaxQueues = 64;  ///< For clean packets. Each is a ring of the next size.
 constexpr uint32_t kCleanRingBytes = 8 << 20;
 constexpr uint32_t kSampleRingBytes = 1 << 20;
 
@@ -46,8 +47,11 @@ void keep_in_memory([[maybe_unused]] Object& object) {
 #endif
 }
 
+constexpr uint32_t kNotesPerLine = 16;
+
 union alignas(64) Line {
   uint64_t words[8];
+  uint32_t notes[kNotesPerLine];
   uint32_t flow_sketches[16];
   uint32_t fine_cells[16];
   uint16_t coarse_cells[32];
@@ -65,6 +69,7 @@ struct Geometry {
   Region flows;
   Region flow_sketches;
   Region atlas;
+  Region deferred_syns;
   Region rule_meters;
   Region rule_sides[2];  ///< Two whole copies of the rules. The regions below count from the start of one.
   Region coarse_summary;
@@ -131,6 +136,8 @@ struct List {
 struct Policy {
   uint32_t max_packet_bytes;
   uint32_t count_only;  ///< Rules and limits are counted and not enforced.
+  uint64_t siblings;    ///< The site's other machines, which share the rate of each limit rule with this one.
+  uint64_t syn_sampling;  ///< A power of two. See may_answer().
   Rate syn_rate;
   Rate handshake_rate;
   Rate flow_rate;
@@ -163,13 +170,20 @@ struct Sampling {
   Masked<uint32_t> capture_source;
 };
 
-constexpr uint32_t kMeterBits = 16;
+constexpr uint32_t kMeterTables = 3;
+constexpr uint32_t kMeterSetBits = 16;
+constexpr uint32_t kWatchBits = 12;
 constexpr uint32_t kRecentHandshakeBits = 14;
-constexpr uint32_t kDeferredSynBits = 19;
 constexpr uint32_t kCountCellBits = 14;
 
-/// Each cell holds the time at which it is free again. Keys that hash to one cell share its allowance.
-using Meters = uint64_t[1U << kMeterBits];
+struct Meter {
+  uint64_t key;
+  uint64_t free_at_ns;
+};
+
+struct alignas(64) MeterSet {
+  Meter meters[4];
+};
 
 struct CountCell {
   uint64_t rule;  ///< See count_key(). Zero is free.
@@ -178,17 +192,11 @@ struct CountCell {
 
 /// What the filter itself writes.
 struct alignas(64) Scratch {
-  Meters syns;
-  Meters repeated_syns;
-  Meters handshakes;
-  Meters flows;
-  Meters sources;
-  Meters host;
+  uint32_t watched[1U << kWatchBits];
   uint64_t recent_handshakes[1U << kRecentHandshakeBits];
-  uint32_t deferred_syns[1U << kDeferredSynBits];
+  MeterSet meters[kMeterTables][1U << kMeterSetBits];
   CountCell counts[1U << kCountCellBits];
-  uint64_t all_strangers[8];  ///< Meters, as is the next.
-  uint64_t strays;
+  uint64_t strays;  ///< A meter.
   uint64_t uncounted_packets;  ///< They matched a count rule for which no cell was free.
 };
 
@@ -217,6 +225,12 @@ struct RulesWord {
 constexpr uint32_t kMaxFormerKeys = 8;
 using FormerKeys = CookieKey[kMaxFormerKeys];
 
+/// How clean packets are spread over the queues. See packet/flow_hash.hpp.
+struct Queues {
+  uint64_t seed = 0;
+  uint64_t count = 1;
+};
+
 /// All zeroes is a filter that serves nothing. Times are on CLOCK_MONOTONIC.
 struct State {
   uint64_t alive_until_ns;
@@ -224,6 +238,7 @@ struct State {
   uint64_t answer_until_ns;  ///< For SYNs, which must meet both.
   uint64_t rules;
   uint64_t source_halvings;  ///< Of Policy::source_rate. See filter/strain.hpp.
+  Queues queues;
   Geometry geometry;
   Sampling sampling;
   Links links;
@@ -243,6 +258,7 @@ struct Counters {
   uint64_t waived[kVerdictCount];
   uint64_t clock_tick;  ///< The kernel's tick in which `clock_ns` was read.
   uint64_t clock_ns;
+  uint64_t serial;
 };
 
 /// What precedes a forwarded or a sampled frame in a ring buffer.

@@ -1,4 +1,9 @@
-// Rate limits in constant memory, and the second chance that a SYN gets when its source is being forged.
+// Rate limits on each sender, in constant memory.
+//
+// A meter whose time has passed says nothing, so a table need hold only the senders that are in debt, and a
+// flood of R packets a second can keep no more than R / limit of them so. A sender without a meter takes the
+// least indebted of its set, with the debt (the Space-Saving algorithm). So nobody escapes a limit by being
+// evicted, and nobody pays for others unless a whole set is at its limit.
 #pragma once
 
 #include "filter/core/layout.hpp"
@@ -19,47 +24,65 @@ inline bool charge(uint64_t& free_at_ns, Rate rate, uint64_t now_ns) {
   return true;
 }
 
-inline uint32_t meter_index(const State& state, uint64_t key) {
-  return scatter(state.geometry.secret, key) >> (64 - kMeterBits);
+/// The same for a cell that every processor charges at once, so that no charge may be overwritten.
+inline bool charge_shared(uint64_t& free_at_ns, Rate rate, uint64_t now_ns) {
+  const uint64_t free_at = load(free_at_ns);
+  if (free_at > now_ns + rate.burst_ns) return false;
+  if (free_at < now_ns) __sync_val_compare_and_swap(&free_at_ns, free_at, now_ns);
+  __atomic_fetch_add(&free_at_ns, rate.interval_ns, __ATOMIC_RELAXED);
+  return true;
 }
 
-inline uint64_t& meter_of(Meters& meters, const State& state, uint64_t key) {
-  return meters[meter_index(state, key)];
+/// The upper bits pick the table. No flood of forged packets reaches that of real connections.
+enum class Limit : uint8_t {
+  syns = 0x01,
+  repeated_syns = 0x10,
+  host,
+  all_strangers,
+  flow = 0x20,
+  source,
+  handshakes,
+  refunds,
+};
+
+/// `sender` has up to 56 bits.
+constexpr uint64_t meter_key(Limit limit, uint64_t sender) {
+  return sender << 8 | static_cast<uint8_t>(limit);
 }
 
-inline uint32_t syn_meter(const State& state, uint32_t client) {
-  return meter_index(state, client >> 8);
+/// The key's own meter, or else the one that it would take.
+inline Meter& find_meter(State& state, uint64_t key) {
+  const uint64_t table = opaque(key >> 4 & 3);
+  MeterSet& set = (*opaque(
+      &state.scratch.meters[table < kMeterTables ? table : 0]))[scatter(state.geometry.secret, key) >>
+                                                                (64 - kMeterSetBits)];
+  Meter* freest = &set.meters[0];
+#pragma unroll
+  for (Meter& meter : set.meters) {
+    if (load(meter.key) == key) return meter;
+    if (load(meter.free_at_ns) < load(freest->free_at_ns)) freest = &meter;
+  }
+  return *freest;
 }
 
-/// Whether this very SYN was turned away before, a quarter of a second ago or more. A real client repeats its
-/// SYN, and a flood rarely does. A first sighting is noted, and kept long enough for that repeat.
-inline bool is_repeated(Scratch& scratch, uint64_t syn_hash, uint64_t now_ns) {
-  constexpr uint32_t kTickShift = 26;  // 67 ms
-  constexpr uint32_t kTickMask = 0x3ff;
-  constexpr uint32_t kEarliestTicks = 4;
-  constexpr uint32_t kKeptTicks = 24;
-
-  uint32_t& cell = scratch.deferred_syns[syn_hash >> (64 - kDeferredSynBits)];
-  const uint32_t noted = load(cell);
-  const uint32_t tick = now_ns >> kTickShift & kTickMask;
-  const uint32_t age = (tick - noted) & kTickMask;
-  const uint32_t tag = static_cast<uint32_t>(syn_hash >> 8) & ~kTickMask;
-  const bool repeated = (noted & ~kTickMask) == tag && age >= kEarliestTicks;
-  if (repeated || noted == 0 || age > kKeptTicks) store(cell, tag | tick);
-  return repeated;
+/// Returns the meter's time after the charge, or zero if the sender is over its rate.
+inline uint64_t charge_sender(State& state, uint64_t key, Rate rate, uint64_t now_ns) {
+  Meter& meter = find_meter(state, key);
+  const bool is_shared = static_cast<Limit>(key) == Limit::all_strangers;
+  if (!(is_shared ? charge_shared(meter.free_at_ns, rate, now_ns) : charge(meter.free_at_ns, rate, now_ns)))
+    return 0;
+  store(meter.key, key);
+  return load(meter.free_at_ns);
 }
 
-/// Bounds the answers that forged SYNs can aim at one /24. Repeated SYNs have an allowance of their own.
-/// `Memory` may have paid for some in advance.
-template <class Memory>
-bool may_answer(const Memory& memory, uint32_t client, uint64_t syn_hash, uint64_t now_ns) {
-  State& state = memory.state();
-  const uint32_t meter = syn_meter(state, client);
-  if (memory.take_prepaid_syn(meter)) return true;
-  const Rate rate = state.policy.syn_rate;
-  if (charge(state.scratch.syns[meter], rate, now_ns)) return true;
-  return is_repeated(state.scratch, syn_hash, now_ns) &&
-         charge(state.scratch.repeated_syns[meter], rate, now_ns);
+/// Takes one charge back, or returns false if the sender is not in debt.
+inline bool refund_sender(State& state, uint64_t key, uint64_t interval_ns, uint64_t now_ns) {
+  Meter& meter = find_meter(state, key);
+  const uint64_t free_at = load(meter.free_at_ns);
+  if (load(meter.key) != key || free_at <= now_ns) return false;
+  const uint64_t debt = free_at - now_ns;
+  __atomic_fetch_add(&meter.free_at_ns, -(debt < interval_ns ? debt : interval_ns), __ATOMIC_RELAXED);
+  return true;
 }
 
 }  // namespace seawall::filter

@@ -297,8 +297,10 @@ bool within_limit(const Memory& memory, Decider decider, uint64_t now_ns) {
   const uint32_t number = detail_of(decider);
   const uint64_t rate_pps = decider >> 32;
   Line* line = memory.line(memory.state().geometry.rule_meters.first + number / kMetersPerLine);
+  const uint64_t machines = memory.state().policy.siblings + 1;
   return line != nullptr && rate_pps != 0 &&
-         charge(line->words[number % kMetersPerLine], {kSecondNs / rate_pps, kSecondNs / 10}, now_ns);
+         charge(line->words[number % kMetersPerLine], {machines * kSecondNs / rate_pps, kSecondNs / 10},
+                now_ns);
 }
 
 }  // namespace seawall::filter

@@ -2,6 +2,7 @@
 
 #include <bpf/libbpf.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <cstdio>
 
@@ -32,15 +33,25 @@ bpf_object* open_image(std::string_view image) {
 
 }  // namespace
 
-BpfObject::BpfObject(std::string_view image, std::initializer_list<MapSize> sizes)
+BpfObject::BpfObject(std::string_view image, std::initializer_list<MapSize> sizes,
+                     std::initializer_list<InnerMap> inner_maps)
     : object_(open_image(image), bpf_object__close) {
   for (const MapSize& size : sizes) {
     check_errno(
         bpf_map__set_max_entries(bpf_object__find_map_by_name(object_.get(), size.name), size.entries),
         "size a BPF map");
   }
+  for (const InnerMap& inner : inner_maps) {
+    // libbpf closes the descriptor that it is given.
+    check_errno(
+        bpf_map__set_inner_map_fd(bpf_object__find_map_by_name(object_.get(), inner.outer), ::dup(inner.fd)),
+        "describe a BPF map");
+  }
   const int error = -bpf_object__load(object_.get());
-  if (error == 0) return;
+  if (error != 0) throw_load_error(error);
+}
+
+void throw_load_error(int error) {
   const char* remedy = "it needs Linux 6.1 or later, with BPF";
   if (error == EPERM) remedy = "run as root, or with CAP_BPF, CAP_PERFMON and CAP_NET_ADMIN";
   if (error == ENOMEM || error == E2BIG) remedy = "add memory, or lower filter.flows and the rules' capacity";

@@ -18,6 +18,9 @@ void clear_options(Options& options) {
   options.sz = sizeof(options);
 }
 
+/// Throws Error with the remedy.
+[[noreturn]] void throw_load_error(int error);
+
 class BpfObject {
  public:
   struct MapSize {
@@ -25,8 +28,15 @@ class BpfObject {
     std::uint32_t entries;
   };
 
+  /// A map that stands for what a map of maps will hold.
+  struct InnerMap {
+    const char* outer;
+    int fd;
+  };
+
   /// Loads it. Throws Error with the remedy.
-  BpfObject(std::string_view image, std::initializer_list<MapSize> sizes);
+  BpfObject(std::string_view image, std::initializer_list<MapSize> sizes,
+            std::initializer_list<InnerMap> inner_maps = {});
 
   /// Descriptors that last as long as this does. The map ".bss" holds the global variables.
   [[nodiscard]] int map(const char* name) const;

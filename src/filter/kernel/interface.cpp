@@ -2,7 +2,9 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <linux/ethtool.h>
 #include <linux/if_link.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netinet/ether.h>
@@ -84,6 +86,15 @@ XdpMode Interface::attach(int program) const {
 
 void Interface::detach(int program, XdpMode mode) const {
   static_cast<void>(swap_program(program, -1, mode));
+}
+
+size_t Interface::receive_queues() const {
+  const UniqueFd socket(check_errno(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
+  ethtool_channels channels{.cmd = ETHTOOL_GCHANNELS};
+  ifreq request{.ifr_ifru = {.ifru_data = reinterpret_cast<char*>(&channels)}};
+  name_.copy(request.ifr_name, IFNAMSIZ - 1);
+  ::ioctl(socket.get(), SIOCETHTOOL, &request);
+  return std::max(1U, channels.rx_count + channels.combined_count);
 }
 
 packet::Mac Interface::mac() const {

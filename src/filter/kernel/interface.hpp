@@ -41,6 +41,8 @@ class Interface {
   /// Does nothing unless `program` is the one attached.
   void detach(int program, XdpMode mode) const;
 
+  /// One if its driver does not say.
+  [[nodiscard]] size_t receive_queues() const;
   /// All zeroes if the interface has gone.
   [[nodiscard]] packet::Mac mac() const;
   /// The kernel's ARP table, for all devices: a neighbour may be on a VLAN of the filtered one.

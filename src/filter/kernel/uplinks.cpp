@@ -184,14 +184,15 @@ std::set<std::string> Uplinks::unfiltered() const {
 
 void Uplinks::identify_links() {
   const auto arp_table = Interface::arp_table();
-  ends_.clear();
   std::map<std::string, std::vector<uint32_t>> by_interface;
-  for (const config::Neighbour& neighbour : neighbours_) {
-    by_interface[neighbour.interface].push_back(ends_.size());
+  for (uint32_t link = 0; link < neighbours_.size(); ++link) {
+    const config::Neighbour& neighbour = neighbours_[link];
+    by_interface[neighbour.interface].push_back(link);
     const auto mac = arp_table.find(neighbour.address);
-    ends_.push_back({uplinks_.at(neighbour.interface).interface.index(),
-                     mac == arp_table.end() ? std::nullopt : std::optional(mac->second)});
+    ends_[link].interface = uplinks_.at(neighbour.interface).interface.index();
+    ends_[link].mac = mac == arp_table.end() ? 0 : as_number(mac->second);
   }
+  ends_[neighbours_.size()].interface = 0;
   Links links = {.other = static_cast<uint32_t>(neighbours_.size())};
   for (const auto& [name, indices] : by_interface) {
     const Interface& interface = uplinks_.at(name).interface;
@@ -202,12 +203,12 @@ void Uplinks::identify_links() {
     const uint32_t for_strangers = std::ranges::max(indices, {}, [&](uint32_t index) {
       const config::Neighbour& neighbour = neighbours_[index];
       const bool is_server = neighbour.bgp.route_server;
-      return std::tuple(is_server, is_server && announced_.contains(neighbour.name), !ends_[index].mac,
+      return std::tuple(is_server, is_server && announced_.contains(neighbour.name), ends_[index].mac == 0,
                         neighbour.relation == config::Relation::peer);
     });
     for (const uint32_t index : indices) {
-      if (const auto& mac = ends_[index].mac; mac && index != for_strangers)
-        add(index, {as_number(*mac), kMacMask});
+      if (const uint64_t mac = ends_[index].mac; mac != 0 && index != for_strangers)
+        add(index, {mac, kMacMask});
     }
     add(for_strangers, {});
   }
@@ -216,7 +217,8 @@ void Uplinks::identify_links() {
 
 bool Uplinks::is_from_neighbour(uint32_t link, ByteView frame) const {
   const auto& header = *reinterpret_cast<const packet::EthernetHeader*>(frame.data());
-  return ends_[link].mac && as_number(*ends_[link].mac) == as_number(header.source);
+  const uint64_t mac = ends_[link].mac;
+  return mac != 0 && mac == as_number(header.source);
 }
 
 std::map<std::string, XdpMode> Uplinks::modes() const {

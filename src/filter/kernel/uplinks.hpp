@@ -1,6 +1,7 @@
 // The interfaces of a site's neighbours: keeps the filter attached to them, and tells it which link is which.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 #include <vector>
@@ -30,6 +31,7 @@ class Uplinks {
   void set_announced(std::set<std::string> neighbours) { announced_ = std::move(neighbours); }
 
   [[nodiscard]] const std::vector<config::Neighbour>& neighbours() const { return neighbours_; }
+  /// Any thread may call this and the next. Zero if the link is no neighbour's.
   [[nodiscard]] uint32_t interface_of(uint32_t link) const { return ends_[link].interface; }
   /// Whether the link's BGP speaker sent the frame itself.
   [[nodiscard]] bool is_from_neighbour(uint32_t link, ByteView frame) const;
@@ -45,9 +47,10 @@ class Uplinks {
     std::string error;  // The last one that was logged.
   };
 
+  /// Other threads read these.
   struct Ends {
-    uint32_t interface = 0;
-    std::optional<packet::Mac> mac;  // The neighbour's, if it is an IPv4 one on this wire.
+    std::atomic<uint32_t> interface = 0;
+    std::atomic<uint64_t> mac = 0;  // The neighbour's, if it is an IPv4 one on this wire.
   };
 
   void attach(Uplink& uplink);
@@ -66,7 +69,7 @@ class Uplinks {
   std::vector<config::Neighbour> neighbours_;
   std::map<std::string, Uplink> uplinks_;
   std::set<std::string> announced_;
-  std::vector<Ends> ends_;  // By link.
+  std::array<Ends, kMaxNeighbours + 1> ends_;  // By link.
   bool is_attached_ = false;
   Instant sweep_at_ = Instant::max();
   Instant merging_check_at_;

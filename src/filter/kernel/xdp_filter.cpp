@@ -30,13 +30,40 @@ bool is_abandoned(int program) {
   return false;
 }
 
-XdpFilter::XdpFilter(const TableSizes& sizes) : XdpFilter(sizes, plan_geometry(sizes)) {}
+namespace {
 
-XdpFilter::XdpFilter(const TableSizes& sizes, const Geometry& geometry)
-    : object_(embedded::xdp_filter(), {{"seawall_lines", line_count(geometry)}}),
+std::vector<UniqueFd> make_rings(size_t count) {
+  std::vector<UniqueFd> rings(count);
+  for (UniqueFd& ring : rings) {
+    ring.reset(bpf_map_create(BPF_MAP_TYPE_RINGBUF, "seawall_queue", 0, 0, kCleanRingBytes, nullptr));
+    if (!ring) throw_load_error(errno);
+  }
+  return rings;
+}
+
+}  // namespace
+
+XdpFilter::XdpFilter(const TableSizes& sizes, const Queues& queues)
+    : XdpFilter(sizes, plan_geometry(sizes), queues) {}
+
+XdpFilter::XdpFilter(const TableSizes& sizes, const Geometry& geometry, const Queues& queues)
+    : clean_rings_(make_rings(queues.count)),
+      object_(embedded::xdp_filter(), {{"seawall_lines", line_count(geometry)}},
+              {{"seawall_clean", clean_ring()}}),
       state_(object_.map(".bss"), sizeof(State)),
       lines_(object_.map("seawall_lines"), line_count(geometry) * sizeof(Line)),
-      tables_(lay_out(state_, lines_, geometry), sizes) {}
+      tables_(lay_out(state_, lines_, geometry), sizes) {
+  tables_.state().queues = queues;
+  std::vector<uint32_t> keys;
+  std::vector<int> rings;
+  for (const UniqueFd& ring : clean_rings_) {
+    keys.push_back(keys.size());
+    rings.push_back(ring.get());
+  }
+  uint32_t count = keys.size();
+  check_errno(bpf_map_update_batch(object_.map("seawall_clean"), keys.data(), rings.data(), &count, nullptr),
+              "give the filter its queues");
+}
 
 LinkCounters XdpFilter::counters(LinkIndex link) const {
   std::vector<Counters> processors(libbpf_num_possible_cpus());

@@ -17,6 +17,15 @@ uint32_t lines_for(uint32_t entries) {
   return entries / 5 + 64;
 }
 
+/// A note is kept for 1.2 s, and the spare room lets 99 SYNs in 100 find a place in their line.
+uint32_t deferred_syn_lines(double packets_per_s) {
+  constexpr double kNotesPerPacket = 2;
+  constexpr double kFewestNotes = 1 << 19;
+  constexpr double kMostNotes = 128 << 20;
+  return static_cast<uint32_t>(std::clamp(kNotesPerPacket * packets_per_s, kFewestNotes, kMostNotes)) /
+         kNotesPerLine;
+}
+
 void* map_memory(size_t bytes, int flags, int fd) {
   void* start = ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, flags, fd, 0);
   check_errno(start == MAP_FAILED ? -1 : 0, "map the filter's tables");
@@ -44,6 +53,7 @@ Geometry plan_geometry(const TableSizes& sizes) {
   geometry.flows = take(lines_for(sizes.flows) << geometry.sketch_shift);
   geometry.flow_sketches = take(lines_for(sizes.flows) / FlowSketch::kPerLine + 1);
   geometry.atlas = take(Atlas::kWords / Atlas::kWordsPerLine);
+  geometry.deferred_syns = take(deferred_syn_lines(sizes.packets_per_s));
   geometry.rule_meters = take(sizes.rules.detailed_rules / std::size(Line{}.words) + 1);
   geometry.rule_sides[0] = take(side_lines);
   geometry.rule_sides[1] = take(side_lines);

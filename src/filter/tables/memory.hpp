@@ -5,6 +5,7 @@
 
 #include "base/time.hpp"
 #include "filter/core/answer.hpp"
+#include "filter/core/syn_limit.hpp"
 #include "rules/rule.hpp"
 
 namespace seawall::filter {
@@ -14,6 +15,8 @@ struct TableSizes {
   rules::Capacity rules;
   /// Room for as many flows again, which is seldom needed and so does not enlarge the sketches.
   bool doubled = false;
+  /// What the machine can inspect. It sizes the table of deferred SYNs.
+  double packets_per_s = 0;
 
   [[nodiscard]] uint32_t most_flows() const { return doubled ? 2 * flows : flows; }
 };
@@ -53,7 +56,20 @@ class Memory {
   [[nodiscard]] uint64_t now_ns() const { return now_ns_; }
 
   static uint32_t all_bytes(const Frame& frame) { return frame.first_bytes(); }
-  static bool take_prepaid_syn(uint32_t /*meter*/) { return false; }
+  static uint64_t next_serial() {
+    thread_local uint64_t serial = 0;
+    return ++serial;
+  }
+  [[nodiscard]] uint64_t charge_sender(uint64_t key, Rate rate, uint64_t now_ns) const {
+    return filter::charge_sender(*state_, key, rate, now_ns);
+  }
+  [[nodiscard]] bool refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns) const {
+    return filter::refund_sender(*state_, key, interval_ns, now_ns);
+  }
+  [[nodiscard, gnu::noinline]] bool meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight,
+                                              uint64_t now_ns) const {
+    return filter::meter_syn(*this, client, syn_hash, weight, now_ns);
+  }
   [[nodiscard]] Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) const {
     return filter::consult_prefix(*this, word, key, facts);
   }

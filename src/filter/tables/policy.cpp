@@ -1,16 +1,18 @@
 #include "filter/tables/policy.hpp"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/error.hpp"
 
 namespace seawall::filter {
 namespace {
 
-/// The host takes this many packets a second from each /24 that is not trusted.
+static_assert(config::kMaxGateways <= kGatewaySlots);
+
+/// The host takes this many packets a second from each /24 that is not trusted, and from all of them.
 constexpr uint32_t kHostPacketsPerSecond = 20'000;
-/// And from all of them together, so that forging sources does not escape the limit.
-constexpr uint32_t kHostPacketsOfAllPerSecond = 200'000;
+constexpr uint32_t kAllStrangersPerSecond = 200'000;
 /// The daemon is shown one segment of an unknown flow a second for so many of `filter.flows`.
 constexpr uint32_t kFlowsForAStray = 1000;
 constexpr uint32_t kLeastStrays = 100;
@@ -28,7 +30,7 @@ Rate per_second(uint32_t packets) {
 }
 
 /// Only the upper half of an IPv6 address is compared.
-Masked<uint64_t> network_of(const Prefix& prefix) {
+Masked<uint64_t> masked_network(const Prefix& prefix) {
   uint64_t value = 0;
   for (const uint8_t byte : prefix.address().bytes().first(prefix.address().is_v4() ? 4 : 8)) {
     value = value << 8 | byte;
@@ -37,7 +39,7 @@ Masked<uint64_t> network_of(const Prefix& prefix) {
   return {value, prefix.length() == 0 ? 0 : ~uint64_t{0} << (64 - std::min(prefix.length(), 64))};
 }
 
-std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config::Site& site) {
+std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config::Machine& site) {
   std::vector<Prefix> sources;
   const auto add = [&](const IpAddress& address) { sources.emplace_back(address, address.bit_count()); };
   for (const auto& neighbour : site.neighbours) add(neighbour.address);
@@ -51,7 +53,7 @@ std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config
 
 }  // namespace
 
-Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
+Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
                    std::span<const Endpoint> numbering, size_t max_packet_bytes) {
   const config::FilterSettings& settings = mesh.filter;
   Policy policy = {
@@ -62,11 +64,11 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
       .flow_rate = per_second(settings.packets_per_flow_per_s),
       .source_rate = per_second(settings.packets_per_source_per_s),
       .host_rate = per_second(kHostPacketsPerSecond),
-      .all_strangers_rate = per_second(kHostPacketsOfAllPerSecond),
+      .all_strangers_rate = per_second(kAllStrangersPerSecond),
       .stray_rate = per_second(std::max<uint32_t>(settings.flows / kFlowsForAStray, kLeastStrays))};
   for (const Prefix& prefix : mesh.prefixes) {
     if (!prefix.address().is_v4()) continue;
-    const Masked<uint64_t> network = network_of(prefix);
+    const Masked<uint64_t> network = masked_network(prefix);
     append(policy.prefixes, {static_cast<uint32_t>(network.value), static_cast<uint32_t>(network.mask)},
            "prefixes");
   }
@@ -88,8 +90,20 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
   }
   for (const uint16_t port : settings.host_ports) append(policy.host_ports, port, "host ports");
   for (const Prefix& source : trusted_sources(mesh, site)) {
-    append(policy.trusted, network_of(source), "trusted sources, with neighbours, gateways and controllers");
+    append(policy.trusted, masked_network(source),
+           "trusted sources, with neighbours, gateways and controllers");
   }
+  return policy;
+}
+
+// A flow stays with one machine, and the host's limit guards that host, so those two are not divided.
+Policy share_of(Policy policy, size_t machines) {
+  policy.siblings = machines - 1;
+  for (Rate* rate : {&policy.syn_rate, &policy.handshake_rate, &policy.source_rate})
+    rate->interval_ns *= machines;
+  // A burst is at least 64 samples.
+  const uint64_t burst = policy.syn_rate.burst_ns / std::max<uint64_t>(policy.syn_rate.interval_ns, 1);
+  policy.syn_sampling = std::bit_floor(std::clamp<uint64_t>(burst / 64, 1, 16));
   return policy;
 }
 

@@ -10,7 +10,10 @@ namespace seawall::filter {
 
 /// A service's index is its place in `numbering`, which must hold them all. Throws InputError for a
 /// configuration that is more than the filter can hold.
-Policy make_policy(const config::MeshConfig& mesh, const config::Site& site,
+Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
                    std::span<const Endpoint> numbering, size_t max_packet_bytes);
+
+/// One machine's part of a site's policy, while the routers spread packets over that many.
+Policy share_of(Policy policy, size_t machines);
 
 }  // namespace seawall::filter

@@ -34,10 +34,14 @@ DoorCells spread(std::span<const Door> doors, double refused_share) {
 
 }  // namespace
 
-TableSizes table_sizes(const config::MeshConfig& mesh) {
+TableSizes table_sizes(const config::MeshConfig& mesh, const config::Machine& machine) {
+  const config::Site* site = mesh.find_site(machine.site);
   // Sites stop taking connections at the limit, and must still record those that others took meanwhile.
   // When every gateway restarts, as many again wait for their resets while their successors arrive.
-  return {.flows = mesh.filter.flows + mesh.filter.flows / 16, .rules = mesh.rules.capacity, .doubled = true};
+  return {.flows = mesh.filter.flows + mesh.filter.flows / 16,
+          .rules = mesh.rules.capacity,
+          .doubled = true,
+          .packets_per_s = site == nullptr ? 0 : 1e6 * site->mpps_with(1)};
 }
 
 Tables::Tables(Memory memory, const TableSizes& sizes)
@@ -51,14 +55,20 @@ std::vector<Endpoint> Tables::numbering_for(const config::MeshConfig& mesh) cons
   return services;
 }
 
-void Tables::check(const config::MeshConfig& mesh, const config::Site& site) const {
+void Tables::check(const config::MeshConfig& mesh, const config::Machine& site) const {
   make_policy(mesh, site, numbering_for(mesh), kMaxForwardedBytes);
 }
 
-void Tables::configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes) {
+void Tables::configure(const config::MeshConfig& mesh, const config::Machine& site, size_t max_packet_bytes) {
   std::vector<Endpoint> services = numbering_for(mesh);
-  state().policy = make_policy(mesh, site, services, max_packet_bytes);
+  site_policy_ = make_policy(mesh, site, services, max_packet_bytes);
   services_ = std::move(services);
+  const config::Site* whole = mesh.find_site(site.site);
+  share_limits(whole == nullptr ? 1 : std::max<size_t>(whole->machines.size(), 1));
+}
+
+void Tables::share_limits(size_t machines) {
+  state().policy = share_of(site_policy_, machines);
 }
 
 std::optional<uint32_t> Tables::service_index(const Endpoint& service) const {

@@ -9,7 +9,7 @@
 
 namespace seawall::filter {
 
-TableSizes table_sizes(const config::MeshConfig& mesh);
+TableSizes table_sizes(const config::MeshConfig& mesh, const config::Machine& machine);
 
 class Tables {
  public:
@@ -17,16 +17,18 @@ class Tables {
   Tables(Memory memory, const TableSizes& sizes);
 
   /// Throws InputError, and changes nothing, for a configuration that the filter cannot hold.
-  void check(const config::MeshConfig& mesh, const config::Site& site) const;
+  void check(const config::MeshConfig& mesh, const config::Machine& site) const;
   /// Throws as that does.
-  void configure(const config::MeshConfig& mesh, const config::Site& site, size_t max_packet_bytes);
+  void configure(const config::MeshConfig& mesh, const config::Machine& site, size_t max_packet_bytes);
+
+  void share_limits(size_t machines);
 
   void alive_until(Instant deadline) { store(state().alive_until_ns, to_nanoseconds(deadline)); }
   void serve_until(Instant deadline, Instant for_syns = Instant::max()) {
     store(state().answer_until_ns, to_nanoseconds(for_syns));
     store(state().serve_until_ns, to_nanoseconds(deadline));
   }
-  [[nodiscard]] bool is_serving(Instant now) const { return to_nanoseconds(now) < state().serve_until_ns; }
+  [[nodiscard]] bool is_serving(Instant now) const { return to_nanoseconds(now) < load(state().serve_until_ns); }
 
   void halve_source_limit(uint32_t times) { store(state().source_halvings, times); }
 
@@ -53,6 +55,7 @@ class Tables {
   [[nodiscard]] uint64_t entry_of(const packet::Flow& flow) const;
 
   Memory memory_;
+  Policy site_policy_{};
   RuleWriter rules_;
   FlowWriter flows_;
   std::vector<Endpoint> services_;  ///< All that were ever configured, so that an index never changes.

@@ -2,11 +2,12 @@
 #include "filter/core/decide.hpp"
 #include "filter/xdp/host_sockets.hpp"
 #include "filter/xdp/memory.hpp"
+#include "packet/flow_hash.hpp"
 
 extern "C" {
 SEAWALL_MAP(seawall_counts, BPF_MAP_TYPE_PERCPU_ARRAY, seawall::filter::kMaxNeighbours + 1, 0, 4,
             sizeof(seawall::filter::Counters));
-SEAWALL_MAP(seawall_clean, BPF_MAP_TYPE_RINGBUF, seawall::filter::kCleanRingBytes, 0, 0, 0);
+SEAWALL_MAP(seawall_clean, BPF_MAP_TYPE_ARRAY_OF_MAPS, seawall::filter::kMaxQueues, 0, 4, 4);
 SEAWALL_MAP(seawall_samples, BPF_MAP_TYPE_RINGBUF, seawall::filter::kSampleRingBytes, 0, 0, 0);
 }
 
@@ -35,10 +36,14 @@ bool forward(xdp_md* context, const Inspection& seen, const Decision& decision, 
                          .link = static_cast<uint8_t>(link),
                          .verdict = decision.verdict,
                          .ip_offset = seen.ip_offset};
+  const Queues& queues = XdpMemory::state().queues;
+  void* ring = bpf::lookup<void>(&seawall_clean,
+                                 packet::range_of(packet::hash_flow(seen.flow, queues.seed), queues.count));
+  if (ring == nullptr) return false;
   constexpr uint64_t kEthernetRoom = 24;  // with two VLAN tags
-  if (record.bytes <= 104) return submit<104>(&seawall_clean, context, record);
-  if (record.bytes <= 616) return submit<616>(&seawall_clean, context, record);
-  return submit<kEthernetRoom + kMaxForwardedBytes>(&seawall_clean, context, record);
+  if (record.bytes <= 104) return submit<104>(ring, context, record);
+  if (record.bytes <= 616) return submit<616>(ring, context, record);
+  return submit<kEthernetRoom + kMaxForwardedBytes>(ring, context, record);
 }
 
 void sample(xdp_md* context, Record record, bool is_due) {

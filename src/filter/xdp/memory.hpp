@@ -2,6 +2,7 @@
 #pragma once
 
 #include "filter/core/answer.hpp"
+#include "filter/core/syn_limit.hpp"
 #include "filter/xdp/bpf.hpp"
 
 // NOLINTBEGIN(misc-definitions-in-headers)
@@ -16,6 +17,9 @@ uint64_t seawall_consult_prefix(uint64_t rules_word, uint64_t key, const seawall
 uint64_t seawall_search_rules(uint64_t rules_word, uint32_t source, uint64_t sizes,
                               const seawall::filter::Facts* facts);
 uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end);
+uint64_t seawall_charge_sender(uint64_t key, uint64_t interval_ns, uint64_t burst_ns, uint64_t now_ns);
+uint64_t seawall_refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns);
+uint64_t seawall_meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight, uint64_t now_ns);
 }
 
 namespace seawall::filter {
@@ -28,7 +32,7 @@ inline Frame first_buffer(const xdp_md* context) {
 
 struct XdpMemory {
   xdp_md* context;
-  Counters* counters = nullptr;  ///< This processor's, for the frame's link. Only now_ns() needs them.
+  Counters* counters = nullptr;  ///< This processor's, for the frame's link. For the clock and the serial.
 
   static State& state() { return *reinterpret_cast<State*>(seawall_state); }
   static Line* line(uint32_t index) { return bpf::lookup<Line>(&seawall_lines, index); }
@@ -45,7 +49,17 @@ struct XdpMemory {
     return bpf::call<BPF_FUNC_xdp_get_buff_len>(context);
   }
 
-  static bool take_prepaid_syn(uint32_t /*meter*/) { return false; }
+  [[nodiscard]] uint64_t next_serial() const { return ++counters->serial; }
+
+  static uint64_t charge_sender(uint64_t key, Rate rate, uint64_t now_ns) {
+    return seawall_charge_sender(key, rate.interval_ns, rate.burst_ns, now_ns);
+  }
+  static bool refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns) {
+    return seawall_refund_sender(key, interval_ns, now_ns) != 0;
+  }
+  static bool meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight, uint64_t now_ns) {
+    return seawall_meter_syn(client, syn_hash, weight, now_ns) != 0;
+  }
   static Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) {
     return seawall_consult_prefix(word.bits, key, &facts);
   }
@@ -75,6 +89,23 @@ extern "C" {
 [[gnu::noinline]] uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end) {
   using namespace seawall::filter;
   return read_offer(first_buffer(context), offset, end).bits();
+}
+
+[[gnu::noinline]] uint64_t seawall_charge_sender(uint64_t key, uint64_t interval_ns, uint64_t burst_ns,
+                                                 uint64_t now_ns) {
+  using namespace seawall::filter;
+  return charge_sender(XdpMemory::state(), key, {interval_ns, burst_ns}, now_ns);
+}
+
+[[gnu::noinline]] uint64_t seawall_refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns) {
+  using namespace seawall::filter;
+  return refund_sender(XdpMemory::state(), key, interval_ns, now_ns) ? 1 : 0;
+}
+
+[[gnu::noinline]] uint64_t seawall_meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight,
+                                             uint64_t now_ns) {
+  using namespace seawall::filter;
+  return meter_syn(XdpMemory{}, client, syn_hash, weight, now_ns) ? 1 : 0;
 }
 }
 // NOLINTEND(misc-definitions-in-headers)

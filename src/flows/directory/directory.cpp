@@ -16,7 +16,8 @@ void Directory::apply(const Update& update, Instant now) {
   }
   // Older flows stay in force until the snapshot is whole, so a new session costs no packet.
   if (update.begins_snapshot()) run.unconfirmed = run.flows;
-  for (const Change& change : view_changes(update.changes())) {
+  const bool is_ipv4 = update.family() == v1::DirectoryMessage::IPV4;
+  for (const Change& change : view_changes(is_ipv4 ? std::string_view(update.changes()) : "")) {
     if (change.opened != 0) {
       open(id, run, change.flow(), change.cookie);
     } else {

@@ -19,7 +19,9 @@ void Publisher::open(const packet::Flow& flow, std::uint32_t cookie) {
 }
 
 void Publisher::close(const packet::Flow& flow, std::uint32_t cookie) {
-  own_.flows.erase(flow);
+  const auto found = own_.flows.find(flow);
+  if (found == own_.flows.end() || found->second != cookie) return;
+  own_.flows.erase(found);
   append_change(pending_, false, flow, cookie);
 }
 

@@ -6,47 +6,57 @@
 namespace seawall::flows {
 namespace {
 
-constexpr Duration kFirstWait = 1s;
-constexpr Duration kLongestWait = 32s;
-/// What Linux gives a silent client behind a closed window by default.
+constexpr Duration kGapBetweenResets = 1s;
+/// From a client's last packet behind a closed window, it is vouched for between these times. The second is
+/// what Linux gives it by default.
+constexpr Duration kReadersPause = 1s;
 constexpr Duration kReadersPatience = 4min;
 /// A client that never speaks cannot confirm its reset.
 constexpr int kResetsForTheSilent = 3;
-/// Of `max_connections`, as is the next.
+/// Of the shard's part of `max_connections`, as is the next.
 constexpr double kSilentShare = 0.25;
 /// With more silent handshakes than this, each is probed less often, or a flood of them would be answered
 /// twentyfold.
 constexpr double kProbedShare = 0.02;
-/// Of `filter.flows`. It is below the share at which admission evicts open connections and refuses churners.
-constexpr double kCrowdedShare = 0.9;
-/// Of `filter.flows`: what one source may hold here in silent handshakes, and in lingering flows when
+/// Of `filter.flows`: what one source may hold at a gateway in silent handshakes, and in lingering flows when
 /// crowded.
 constexpr double kSourceShare = 1.0 / 64;
 constexpr size_t kLeastSourceShare = 32;
-constexpr int kMostPacketsInATurn = 2048;
+/// While the supervisor is paused. TCP sends the rest again.
+constexpr size_t kMostHeld = 16384;
 
 Handshake handshake_of(const packet::TcpPacket& first) {
   return {first.inbound_flow(), filter::Cookie(first.acknowledgement - 1), first.sequence - 1};
 }
 
-size_t source_share(const config::MeshConfig& config) {
-  return std::max(kLeastSourceShare, static_cast<size_t>(kSourceShare * config.filter.flows));
+TcpState state_after(const Handshake& handshake, const packet::TcpPacket& first) {
+  const filter::CookieOptions agreed = handshake.cookie.options();
+  TcpState state{.flow = handshake.flow,
+                 .acknowledged = handshake.cookie.value() + 1,
+                 .received = handshake.client_isn + 1,
+                 .mss = agreed.mss,
+                 .sack = agreed.sack};
+  if (agreed.window_scale != filter::kNoWindowScale) {
+    state.client_scale = agreed.window_scale;
+    state.our_scale = filter::kServerWindowScale;
+  }
+  state.client_window = std::uint32_t{first.window} << state.client_scale;
+  if (first.options.timestamps) state.timestamp = handshake.cookie.timestamp();
+  return state;
 }
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, KeyRing& keys,
-                                 Publisher& publisher, GatewayEnd::Handlers handlers)
-    : config_(config),
+ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& config, CookieChecker& keys,
+                                 FlowReporter& reporter, size_t max_sockets, ShardEnd::Handlers handlers)
+    : mesh_(mesh),
+      config_(config),
       keys_(keys),
-      publisher_(publisher),
+      reporter_(reporter),
       handlers_(std::move(handlers)),
+      tcp_(max_sockets, std::bind_front(&ConnectionTable::send, this)),
       router_(mesh, config),
-      stalls_(mesh, config.gateway, flows_, router_, stack_) {
-  for (const auto& service : config.services) {
-    if (service.endpoint.address.is_v4()) stack_.serve(service.endpoint.address.v4());
-  }
-}
+      stalls_(mesh, flows_, router_, std::bind_front(&HybridTcp::nudge, &tcp_)) {}
 
 void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant now) {
   // It does not show that its sender carries the traffic.
@@ -58,7 +68,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   if (frame.kind == Frame::Kind::too_big) {
     // The kernel checks the quoted sequence number, and puts a floor under the MTU.
     if (const auto error = packet::parse_too_big(frame.ip); error && flows_.contains(error->flow))
-      stack_.write(frame.ip);
+      tcp_.receive_too_big(error->flow, frame.ip, now);
     return;
   }
   const auto segment = packet::parse_tcp(frame.ip);
@@ -68,12 +78,13 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
       (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
+    if (known->second.ports_are_wanted) note_still_in_use(known->second, *segment);
     known->second.way = way;
     known->second.last_heard = now;
     known->second.rival = FlowState::Rival::none;
     if (known->second.tracker.note_inbound(*segment)) known->second.last_progress = now;
     stalls_.note_heard(known->first, known->second, *segment, now);
-    return stack_.write(frame.ip);
+    return tcp_.receive(*segment, frame.ip, now);
   }
   if (known != flows_.end() && !has_cookie && known->second.tracker.is_late(*segment)) {
     ++counts_.strays;
@@ -138,7 +149,8 @@ void ConnectionTable::handle_handshake(WayIn way, const Frame& frame, const pack
     take_silent(handshake.flow);
     return refuse(handshake, way);
   }
-  if (is_bare(segment) && keep_waiting(handshake, way, now)) return;
+  if ((is_bare(segment) || find_in_use(handshake.flow) != nullptr) && keep_waiting(handshake, way, now))
+    return;
   adopt(handshake, way, frame.ip, segment, now);
 }
 
@@ -147,15 +159,25 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
   if (found != silent_.end() && found->second.handshake.cookie.value() == handshake.cookie.value()) {
     return !found->second.probed;
   }
-  // So many from one address are no lucky forgeries. With sockets, admission charges them to their source.
+  // So many from one address are no lucky forgeries. Once open, admission charges them to their source.
   const auto held = silent_by_source_.find(handshake.flow.client);
-  if (held != silent_by_source_.end() && held->second >= source_share(config_)) return false;
+  if (held != silent_by_source_.end() && held->second >= source_share() &&
+      find_in_use(handshake.flow) == nullptr)
+    return false;
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
-  if (silent_reminders_.size() < kSilentShare * config_.gateway.max_connections) {
+  if (silent_reminders_.size() < kSilentShare * connections_of_shard(mesh_, config_)) {
     if (silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now}).second)
       ++silent_by_source_[handshake.flow.client];
-    silent_reminders_.emplace(now + StallWatch::kVisitPeriod,
+    // With passthrough the client may be waiting for the server to speak, so it is probed at once.
+    const auto service =
+        std::ranges::find(config_.services, service_of(handshake.flow), &config::Service::endpoint);
+    const bool may_listen = service != config_.services.end() && service->protocol == config::Protocol::tcp;
+    silent_reminders_.emplace(now + (may_listen ? Duration() : StallWatch::kVisitPeriod),
                               Reminder{handshake.flow, handshake.cookie.value()});
+    if (FlowState* holder = find_in_use(handshake.flow)) {
+      holder->ports_are_wanted = true;
+      router_.reply(holder->way, probe_to_client(handshake.flow, holder->cookie, holder->tracker.received()));
+    }
   }
   return true;
 }
@@ -167,20 +189,38 @@ std::optional<ConnectionTable::Silent> ConnectionTable::take_silent(const packet
   return node.mapped();
 }
 
+// A source's flows are spread over all shards.
+size_t ConnectionTable::source_share() const {
+  const auto share = std::max(kLeastSourceShare, static_cast<size_t>(kSourceShare * config_.filter.flows));
+  return (share - 1) / mesh_.find_lane(mesh_.self())->packet_lanes + 1;
+}
+
+FlowState* ConnectionTable::find_in_use(const packet::Flow& flow) {
+  const auto known = flows_.find(flow);
+  if (known == flows_.end() || !open_.contains(known->second.id)) return nullptr;
+  return known->second.tracker.has_ended() ? nullptr : &known->second;
+}
+
+// Its client still has this connection, so the handshake that wants its ports was a guess.
+void ConnectionTable::note_still_in_use(FlowState& state, const packet::TcpPacket& segment) {
+  if ((segment.flags & packet::kRst) != 0 || !state.tracker.surely_fits(segment)) return;
+  state.ports_are_wanted = false;
+  if (const auto guess = take_silent(segment.inbound_flow())) keys_.spend(guess->handshake);
+}
+
 void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
                             const packet::TcpPacket& first, Instant now) {
   const packet::Flow& flow = handshake.flow;
+  if (find_in_use(flow) != nullptr && now - silent_.at(flow).since < StallWatch::kAnswerTime) return;
   const auto silent = take_silent(flow);
   // The client has finished a new handshake on these ports, so it has forgotten any old connection.
   if (flows_.contains(flow)) evict(flow, now);
   const auto service = std::ranges::find(config_.services, service_of(flow), &config::Service::endpoint);
   const Caller caller{client_of(flow), static_cast<size_t>(service - config_.services.begin()), way.site};
   if (service == config_.services.end() || !handlers_.admit(caller)) return refuse(handshake, way);
-  UniqueFd socket = stack_.adopt(handshake, first);
-  if (!socket) return refuse(handshake, way);
+  if (!keys_.spend(handshake)) return refuse(handshake, way);
 
   ++counts_.adopted;
-  keys_.spend(handshake);
   const FlowId id = last_id_ = last_id_.next();
   const std::uint32_t cookie = handshake.cookie.value();
   Tracker tracker(cookie, handshake.client_isn, now);
@@ -190,9 +230,9 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   const bool still_waits = silent && first.sequence != handshake.client_isn + 1;
   stalls_.note_heard(flow, state, first, still_waits ? silent->since : now);
   open_.emplace(id, flow);
-  publisher_.open(flow, cookie);
-  stack_.write(ip);
-  handlers_.accept({id, caller, std::move(socket)});
+  reporter_.open(id, flow, cookie);
+  handlers_.accept({id, caller, tcp_.open(state_after(handshake, first), now)});
+  tcp_.receive(first, ip, now);
 }
 
 void ConnectionTable::refuse(const Handshake& handshake, WayIn way) {
@@ -219,9 +259,9 @@ void ConnectionTable::send_reset(const packet::Flow& flow, const FlowState& stat
 }
 
 void ConnectionTable::end_socket(const packet::Flow& flow, Instant now) {
-  // If the first reset is a little behind, the kernel answers it with the exact number.
+  // If the first reset is a little behind, our TCP answers it with the exact number.
   for (int attempt = 0; attempt < 2; ++attempt) {
-    stack_.write(reset_from_client(flow, flows_.at(flow).tracker.received()));
+    tcp_.end(flow, flows_.at(flow).tracker.received(), now);
     pump(now);
   }
 }
@@ -240,52 +280,45 @@ void ConnectionTable::dismiss(const packet::Flow& flow, Instant now) {
 void ConnectionTable::forget(const packet::Flow& flow) {
   const auto node = flows_.extract(flow);
   if (open_.erase(node.mapped().id) == 0) closed_.remove(flow, node.mapped());
-  publisher_.close(flow, node.mapped().cookie);
+  reporter_.close(flow, node.mapped().cookie);
 }
 
-void ConnectionTable::pump(Instant now) {
-  for (int count = 0; count < kMostPacketsInATurn; ++count) {
-    const ByteView ip = stack_.read();
-    if (ip.empty()) return;
-    const auto segment = packet::parse_tcp(ip);
-    const auto known = segment ? flows_.find(segment->outbound_flow()) : flows_.end();
-    if (known == flows_.end()) continue;
-    ++counts_.packets_out;
-    auto& [flow, state] = *known;
-    if (state.tracker.note_outbound(*segment, now)) {
-      stalls_.note_retransmission(flow, state, now);
-      if (!state.tracker.client_has_room()) vouch_for_reader(flow, state, now);
-    }
-    if (state.id > last_published_) {
-      held_.emplace_back(state.way, Bytes(ip.begin(), ip.end()));
-    } else {
-      router_.reply(state.way, ip);
-    }
+void ConnectionTable::send(const packet::TcpPacket& segment, ByteView ip, Instant now) {
+  const auto known = flows_.find(segment.outbound_flow());
+  if (known == flows_.end()) return;
+  ++counts_.packets_out;
+  auto& [flow, state] = *known;
+  if (state.tracker.note_outbound(segment, now)) {
+    stalls_.note_retransmission(flow, state, now);
+    if (!state.tracker.client_has_room()) vouch_for_reader(flow, state, now);
+  }
+  if (reporter_.is_published(state.id)) {
+    router_.reply(state.way, ip);
+  } else if (held_.size() < kMostHeld) {
+    held_.push_back({state.id, state.way, Bytes(ip.begin(), ip.end())});
   }
 }
 
-// When a window has closed on bytes in flight, Linux bears silence for only twice its longest gap between
-// retransmissions, which we have cut to 2 s. So it is shown the client's last word again.
 void ConnectionTable::vouch_for_reader(const packet::Flow& flow, const FlowState& state, Instant now) {
   const Duration silence = now - state.last_heard;
-  if (silence < kFirstWait || silence > kReadersPatience || state.tracker.has_ended()) return;
-  stack_.write(closed_window_from_client(flow, state.tracker.received(), state.tracker.acknowledged()));
+  if (silence < kReadersPause || silence > kReadersPatience || state.tracker.has_ended()) return;
+  tcp_.repeat_closed_window(flow, state.tracker.received(), state.tracker.acknowledged());
 }
 
-void ConnectionTable::publish() {
-  publisher_.flush();
-  last_published_ = last_id_;
-  for (const auto& [way, ip] : std::exchange(held_, {})) router_.reply(way, ip);
+void ConnectionTable::send_held() {
+  std::erase_if(held_, [this](const Held& packet) {
+    if (!reporter_.is_published(packet.id)) return false;
+    router_.reply(packet.way, packet.ip);
+    return true;
+  });
 }
 
 void ConnectionTable::release(FlowId id, Instant now) {
   const auto node = open_.extract(id);
   if (node.empty()) return;
-  const packet::Flow& flow = node.mapped();
-  FlowState& state = flows_.at(flow);
+  FlowState& state = flows_.at(node.mapped());
   state.closed = now;
-  closed_.add(flow, state);
-  lingering_reminders_.emplace(now + kFirstWait, Reminder{flow, state.cookie, kFirstWait});
+  closed_.add(node.mapped(), state);
 }
 
 // Gateways share no order, so only the client can say which of two claims is the later.
@@ -298,30 +331,23 @@ void ConnectionTable::contest(const packet::Flow& flow, Instant now) {
   contested_reminders_.emplace(now + kShortPatience, Reminder{flow, found->second.cookie});
 }
 
-void ConnectionTable::make_room(size_t flows_elsewhere, Instant now) {
-  const size_t total = flows_.size() + flows_elsewhere;
-  const auto limit = static_cast<size_t>(kCrowdedShare * config_.filter.flows);
-  if (total <= limit) return;
-  for (const packet::Flow& flow : closed_.choose(total - limit, source_share(config_), now))
-    dismiss(flow, now);
+void ConnectionTable::make_room(size_t excess, Instant now) {
+  for (const packet::Flow& flow : closed_.choose(excess, source_share(), now)) dismiss(flow, now);
 }
 
 void ConnectionTable::tick(Instant now, double idle_share) {
   router_.reconsider(now);
+  tcp_.tick(now);
   for (const packet::Flow& flow : stalls_.tick(now, idle_share)) abort(flow, now);
-  const auto revisit_due = [now](auto& reminders, const auto& revisit) {
+  const auto revisit_due = [this, now](auto& reminders, auto revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {
-      const Reminder reminder = reminders.begin()->second;
-      reminders.erase(reminders.begin());
-      if (const std::optional<Duration> wait = revisit(reminder))
-        reminders.emplace(now + *wait, Reminder{reminder.flow, reminder.cookie, *wait});
+      const Reminder reminder = reminders.extract(reminders.begin()).mapped();
+      if (const auto wait = (this->*revisit)(reminder, now)) reminders.emplace(now + *wait, reminder);
     }
   };
-  revisit_due(silent_reminders_, [&](const Reminder& reminder) { return revisit_silent(reminder, now); });
-  revisit_due(contested_reminders_,
-              [&](const Reminder& reminder) { return revisit_contested(reminder, now); });
-  revisit_due(lingering_reminders_,
-              [&](const Reminder& reminder) { return revisit_lingering(reminder, now); });
+  revisit_due(silent_reminders_, &ConnectionTable::revisit_silent);
+  revisit_due(contested_reminders_, &ConnectionTable::revisit_contested);
+  closed_.tick(now);
 }
 
 std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder, Instant now) {
@@ -331,19 +357,25 @@ std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder
   Silent& silent = found->second;
   if (!silent.probed || now - silent.since < kShortPatience) {
     silent.probed = true;
-    // Never a nudge: a program that has yet to ask how its connect() went would be told of that error.
+    // A program that has yet to ask how its connect() went would be told of a nudge's error, so a probe
+    // follows at once, which clears it.
+    const Duration waited = now - silent.since;
+    if (waited >= StallWatch::kVisitPeriod + StallWatch::kAnswerTime && stalls_.may_nudge(waited, now))
+      router_.nudge(silent.way,
+                    segment_from_client(reminder.flow, packet::kAck, silent.handshake.client_isn + 1));
     router_.reply(silent.way,
                   probe_with_a_byte(reminder.flow, reminder.cookie, silent.handshake.client_isn + 1));
-    const auto crowding = static_cast<int>(silent_.size() / (kProbedShare * config_.gateway.max_connections));
+    const auto crowding =
+        static_cast<int>(silent_.size() / (kProbedShare * connections_of_shard(mesh_, config_)));
     const Duration left = silent.since + kShortPatience - now;
-    return left > Duration() ? std::min(StallWatch::kVisitPeriod * (1 + crowding), left) : kFirstWait;
+    return left > Duration() ? std::min(StallWatch::kVisitPeriod * (1 + crowding), left) : kGapBetweenResets;
   }
   if (silent.resets == 0) {
     ++counts_.never_spoke;
     keys_.spend(silent.handshake);
   }
   router_.reply(silent.way, reset_to_client(reminder.flow, reminder.cookie + 1));
-  if (++silent.resets < kResetsForTheSilent) return kFirstWait;
+  if (++silent.resets < kResetsForTheSilent) return kGapBetweenResets;
   take_silent(reminder.flow);
   return std::nullopt;
 }
@@ -354,37 +386,25 @@ std::optional<Duration> ConnectionTable::revisit_contested(const Reminder& remin
   const FlowState& state = found->second;
   if (now - state.contested < kShortPatience) return std::nullopt;  // a later contest has its own reminder
   // Silence proves nothing: the client's network or its site may be out, and the rival the older one.
-  if (state.rival == FlowState::Rival::claimed && !state.tracker.has_ended()) return kFirstWait;
+  if (state.rival == FlowState::Rival::claimed && !state.tracker.has_ended()) return 1s;
   if (state.rival != FlowState::Rival::none) dismiss(reminder.flow, now);
   return std::nullopt;
 }
 
-std::optional<Duration> ConnectionTable::revisit_lingering(const Reminder& reminder, Instant now) {
-  const auto found = flows_.find(reminder.flow);
-  if (found == flows_.end() || found->second.cookie != reminder.cookie) return std::nullopt;
-  FlowState& state = found->second;
-  Duration wait = std::min(2 * reminder.wait, kLongestWait);
-  // A client that has not looked at its socket would write into the void once the flow is forgotten.
-  if (state.tracker.is_over(now) && state.tracker.is_half_closed()) {
-    state.tracker.note_our_reset(now);
-    wait = kFirstWait;
-  }
-  if (state.tracker.is_over(now)) {
-    if (!state.tracker.client_has_left()) send_reset(reminder.flow, state);
-    // A socket in TIME_WAIT would keep the client from using these ports again.
-    stack_.write(reset_from_client(reminder.flow, state.tracker.received()));
-    forget(reminder.flow);
-    return std::nullopt;
-  }
+ClosedFlows::Handlers ConnectionTable::closing() {
   // The reset needs nothing from the way in, which may be full. Either answer to the probe settles it: a
   // reset confirms ours, and an ACK draws another from the kernel.
-  if (state.tracker.reset_is_unconfirmed()) {
-    send_reset(reminder.flow, state);
-    // The first went unanswered, so the link may no longer reach the client.
-    const WayIn way{state.way.site, reminder.wait > kFirstWait ? kAnyLink : state.way.link};
-    router_.reply(way, probe_to_client(reminder.flow, reminder.cookie, state.tracker.received()));
-  }
-  return wait;
+  const auto reset = [this](const packet::Flow& flow, const FlowState& state, Link link) {
+    send_reset(flow, state);
+    router_.reply({state.way.site, link}, probe_to_client(flow, state.cookie, state.tracker.received()));
+  };
+  const auto drop = [this](const packet::Flow& flow, const FlowState& state, Instant now) {
+    if (!state.tracker.client_has_left()) send_reset(flow, state);
+    // A socket in TIME_WAIT would keep the client from using these ports again.
+    tcp_.end(flow, state.tracker.received(), now);
+    forget(flow);
+  };
+  return {.reset = reset, .forget = drop};
 }
 
 }  // namespace seawall::flows

@@ -5,7 +5,7 @@
 
 #include "flows/gateway/reply_router.hpp"
 #include "flows/gateway/tracker.hpp"
-#include "flows/gateway_end.hpp"
+#include "flows/shard_end.hpp"
 
 namespace seawall::flows {
 
@@ -16,16 +16,22 @@ struct FlowState {
     bool data = false;
     bool all_clear = false;
   };
-  /// While it is open or answered, the flow has a place in the queue for probes.
-  enum class Doubt : std::uint8_t { none, open, answered, given_up };
+  /// `sent` lasts until the probe is answered or counted as lost.
+  enum class Probe : std::uint8_t { none, due, sent };
 
   FlowId id;
   std::uint32_t cookie = 0;
   WayIn way;
   Tracker tracker;
-  Doubt doubt = Doubt::none;
+  std::optional<Instant> unanswered_since;  ///< The first probe since the client was last heard.
+  Instant last_probed;
+  Probe probe = Probe::none;
+  bool probed_by_any_link = false;
+  bool has_shown_loss = false;  ///< Since the client was last heard.
+  bool is_doubted = false;      ///< It has a place in the StallWatch's queue for those.
   bool is_stalled = false;
-  bool is_nudged = false;
+  bool is_unwound = false;        ///< All its doublings have been undone once in this stall.
+  bool ports_are_wanted = false;  ///< By a silent handshake.
   News news;
   /// Since the client was last heard on this connection, another has claimed these ports, by the directory or
   /// a site's word, and has then been heard on them.

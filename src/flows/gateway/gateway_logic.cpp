@@ -2,14 +2,14 @@
 
 #include <cmath>
 
+#include "flows/gateway/closed_flows.hpp"
+
 namespace seawall::flows {
 namespace {
 
 constexpr Duration kBeaconPeriod = 500ms;
 /// A change of room that is worth a beacon of its own.
 constexpr double kNotableChange = 0.1;
-/// Long enough to read and drop all that queued up in a pause.
-constexpr Duration kDeafSpell = 200ms;
 /// Only a gateway that has just started can lack runs that a site has. Later it takes no site's word, since
 /// sites are the most exposed nodes and a false run would reset clients.
 constexpr Duration kYouth = 5min;
@@ -20,71 +20,57 @@ bool differs_notably(double a, double b) {
 
 }  // namespace
 
-GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, GatewayEnd::Handlers handlers,
-                           const Path& logbook, Instant now)
+GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, const Path& logbook,
+                           Instant now)
     : mesh_(mesh),
+      config_(config),
       others_([this](const packet::Flow& flow, const Claim&, bool added) {
-        if (added) connections_.contest(flow, last_awake_);
+        if (added) shards_.contest(flow);
       }),
       subscriber_(mesh, config, others_),
       publisher_(mesh, others_),
       keys_(now),
-      connections_(mesh, config, keys_, publisher_, std::move(handlers)),
+      shards_(mesh, publisher_, others_),
       witness_(mesh, config),
-      started_(now),
-      last_awake_(now) {
+      started_(now) {
   if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, now);
   publisher_.set_keys(keys_.keys());
 }
 
 void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
-  if (peer.role == config::Role::site) connections_.stalls().suspect(peer.id);
   publisher_.handle_session(peer);
   subscriber_.handle_session(peer, now);
 }
 
-void GatewayLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now) {
-  if (topic == mesh::Topic::directory) {
-    const auto message = mesh::decode<v1::DirectoryMessage>(payload);
-    if (!message) return;
-    publisher_.handle(from, *message, now);
-    if (from.role == config::Role::gateway || (from.role == config::Role::site && now - started_ < kYouth))
-      subscriber_.handle(from, *message, now);
-    // A site subscribes at the start of a session, and need not wait for the next round of beacons.
-    if (message->has_subscribe() && from.role == config::Role::site)
-      mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));
-  } else if (topic == mesh::Topic::tunnel && from.role == config::Role::site) {
-    const auto frame = parse_frame(payload);
-    if (!frame) return;
-    if (just_woke(now)) return connections_.handle_stale_frame(from.id, *frame, now);
-    connections_.handle_frame(from.id, *frame, now);
-  }
-}
-
-// After a pause long enough to be taken for death, the packets that waited are from clients who may since
-// have been reset. Their requests must not run now. A client that was not reset is asked to send again.
-bool GatewayLogic::just_woke(Instant now) {
-  if (now - std::exchange(last_awake_, now) > Witness::kPatience) deaf_until_ = now + kDeafSpell;
-  return now < deaf_until_;
+void GatewayLogic::handle_directory(const mesh::Peer& from, ByteView payload, Instant now) {
+  const auto message = mesh::decode<v1::DirectoryMessage>(payload);
+  if (!message) return;
+  publisher_.handle(from, *message, now);
+  if (from.role == config::Role::gateway || (from.role == config::Role::site && now - started_ < kYouth))
+    subscriber_.handle(from, *message, now);
+  // A site subscribes at the start of a session, and need not wait for the next round of beacons.
+  if (message->has_subscribe() && from.role == config::Role::site)
+    mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));
 }
 
 void GatewayLogic::tick(Instant now) {
-  just_woke(now);
-  if (keys_.tick(now)) publisher_.set_keys(keys_.keys());
+  if (keys_.tick(now, shards_.spent_count(keys_.keys().signing))) {
+    publisher_.set_keys(keys_.keys());
+    shards_.send_orders();
+  }
   if (now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
-  connections_.make_room(flows_elsewhere(), now);
-  connections_.publish();
+  shards_.make_room(ClosedFlows::excess(living_flows(), config_.filter.flows));
+  shards_.publish();
   publisher_.tick(now);
   subscriber_.tick(now);
   witness_.tick();
 }
 
-// Those of gateways that are gone have room of their own.
-size_t GatewayLogic::flows_elsewhere() const {
-  size_t count = 0;
-  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
-    const Directory::Run* run = others_.find_run(gateway.run);
-    if (gateway.reachable && run != nullptr && !run->ended) count += run->flows.size();
+// The flows of gateways that are gone have room of their own at the sites.
+size_t GatewayLogic::living_flows() const {
+  size_t count = publisher_.run().flows.size();
+  for (const auto& [id, run] : others_.runs()) {
+    if (!run.ended && is_reachable(mesh_, run.gateway)) count += run.flows.size();
   }
   return count;
 }

@@ -15,27 +15,32 @@ class LinkLosses {
     double& loss = losses_[way];
     loss += kWeightOfAPacket * (1 - loss);
   }
-  /// Call every few seconds, so that a way which nobody takes any more is forgiven.
+  /// Holds for all its links, until the next fade().
+  void note_lossy_backhaul(mesh::NodeId site) { lossy_sites_.insert(site); }
+  /// Call five times a second, so that a way which nobody takes any more is forgiven.
   void fade() {
+    lossy_sites_.clear();
     for (auto& [way, loss] : losses_) loss *= kFading;
     absl::erase_if(losses_, [](const auto& entry) { return entry.second < kWeightOfAPacket / 2; });
   }
 
   [[nodiscard]] bool is_full(WayIn way) const {
     const auto found = losses_.find(way);
-    return found != losses_.end() && found->second > kTroubledLoss;
+    return (found != losses_.end() && found->second > kTroubledLoss) || lossy_sites_.contains(way.site);
   }
   [[nodiscard]] bool any_is_full() const {
-    return std::ranges::any_of(losses_, [](const auto& entry) { return entry.second > kTroubledLoss; });
+    return !lossy_sites_.empty() ||
+           std::ranges::any_of(losses_, [](const auto& entry) { return entry.second > kTroubledLoss; });
   }
 
   static constexpr double kTroubledLoss = 0.2;
 
  private:
   static constexpr double kWeightOfAPacket = 1.0 / 16;
-  static constexpr double kFading = 0.9;
+  static constexpr double kFading = 0.99;
 
   absl::flat_hash_map<WayIn, double> losses_;
+  absl::flat_hash_set<mesh::NodeId> lossy_sites_;
 };
 
 }  // namespace seawall::flows

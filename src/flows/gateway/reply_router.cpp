@@ -40,7 +40,15 @@ void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
     if (is_new) entry->second = stand_in_for(way);
     if (entry->second != way.site) way = {entry->second, kAnyLink};
   }
-  send_frame(mesh_, carrier_of(way.site), {kind, way.link, ip});
+  send_to_site(kind, way, ip);
+}
+
+// `ip` is a whole TCP segment, in either direction.
+void ReplyRouter::send_to_site(Frame::Kind kind, WayIn way, ByteView ip) {
+  const auto& header = *reinterpret_cast<const packet::Ipv4Header*>(ip.data());
+  const auto& tcp = *reinterpret_cast<const packet::TcpHeader*>(&ip[header.header_bytes()]);
+  const packet::Flow flow{header.source, header.destination, tcp.source_port, tcp.destination_port};
+  send_frame(mesh_, lane_of(mesh_, carrier_of(way.site), flow), {kind, way.link, ip});
 }
 
 double ReplyRouter::loss_towards(mesh::NodeId site) const {
@@ -49,16 +57,16 @@ double ReplyRouter::loss_towards(mesh::NodeId site) const {
 }
 
 mesh::NodeId ReplyRouter::stand_in_for(WayIn way) const {
-  const config::Site* troubled = config_.find_site(way.site);
+  const config::Machine* troubled = config_.find_machine(way.site);
   const Location place = troubled == nullptr ? Location() : troubled->location;
   // Loss counts in steps, so that distance decides between sites that are about as well off.
-  const auto rank = [&](const config::Site& other) {
-    const WayIn way_out{other.id, other.id == way.site ? way.link : kAnyLink};
-    return std::tuple(!reaches(other.id), dead_ends_.contains(way_out),
-                      static_cast<int>(loss_towards(other.id) / kTolerableLoss),
-                      distance_km(place, other.location));
+  const auto rank = [&](const config::Machine* other) {
+    const WayIn way_out{other->id, other->id == way.site ? way.link : kAnyLink};
+    return std::tuple(!reaches(other->id), dead_ends_.contains(way_out),
+                      static_cast<int>(loss_towards(other->id) / kTolerableLoss),
+                      distance_km(place, other->location));
   };
-  return std::ranges::min_element(config_.sites, {}, rank)->id;
+  return std::ranges::min(config_.machines(), {}, rank)->id;
 }
 
 }  // namespace seawall::flows

@@ -30,9 +30,7 @@ class ReplyRouter {
   void reply(WayIn way, ByteView ip) { send(Frame::Kind::reply, way, ip); }
   /// Has a site tell the client that `missing`, a segment of its own, did not arrive.
   void nudge(WayIn way, ByteView missing) { send(Frame::Kind::nudge, way, missing); }
-  void disown(WayIn way, ByteView ip) {
-    send_frame(mesh_, carrier_of(way.site), {Frame::Kind::disowned, way.link, ip});
-  }
+  void disown(WayIn way, ByteView ip) { send_to_site(Frame::Kind::disowned, way, ip); }
   [[nodiscard]] bool reaches(mesh::NodeId site) const { return is_reachable(mesh_, carrier_of(site)); }
   void note_dead_end(mesh::NodeId sender, Link link, Instant now);
   /// Call a few times a second.
@@ -40,6 +38,7 @@ class ReplyRouter {
 
  private:
   void send(Frame::Kind kind, WayIn way, ByteView ip);
+  void send_to_site(Frame::Kind kind, WayIn way, ByteView ip);
   [[nodiscard]] mesh::NodeId carrier_of(mesh::NodeId site) const;
   [[nodiscard]] double loss_towards(mesh::NodeId site) const;
   [[nodiscard]] mesh::NodeId stand_in_for(WayIn way) const;

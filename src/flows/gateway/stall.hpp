@@ -29,6 +29,10 @@ class Stall {
   [[nodiscard]] Verdict look(const Tracker& tracker, bool heard, Instant now);
   /// When the connection last made progress.
   [[nodiscard]] Instant since() const { return since_; }
+  /// Whether bytes of the client were missing at the last look.
+  [[nodiscard]] bool is_inbound() const { return inbound_; }
+  /// Whether the client has been heard since the last progress, without acknowledging anything new.
+  [[nodiscard]] bool was_heard() const { return !inbound_ && first_heard_.has_value(); }
 
  private:
   Verdict await_acknowledgement(bool heard, Instant now);

@@ -1,72 +1,101 @@
 #include "flows/gateway/stall_watch.hpp"
 
 #include "flows/segments.hpp"
+#include "flows/witness.hpp"
 
 namespace seawall::flows {
 namespace {
 
-/// Packets a second for each of `max_connections` that an idle gateway spends on doubts, and again on stalls.
-constexpr double kPacketRate = 1;
-/// Fewer unanswered probes than this may still be on their way.
-constexpr int kProbesInFlight = 2;
-/// Two minutes, the longest that TCP waits between tries.
-constexpr int kMostProbes = 2min / StallWatch::kVisitPeriod;
+/// Packets a second for each flow, when there is nothing else to do. A stall takes about that.
+constexpr double kPacketRate = 10;
+constexpr size_t kLeastFlows = 100;
+/// The longest that TCP waits between tries. A client that is unheard for longer has probably gone.
+constexpr Duration kLongestSilence = 2min;
 /// That fit into a client's timeout.
 constexpr int kMostDoublings = 8;
 /// Within this, TCP mends a loss by itself and a busy gateway gets round to its work.
 constexpr Duration kMoment = 1s;
 /// Some programs take a nudge for an error, so without trouble on any way TCP first gets a few tries alone.
 constexpr Duration kNudgeInPeaceAfter = 4s;
-
-constexpr Duration kSweepPeriod = 2s;
-/// For so long after trouble on any way, each sweep also doubts a slice of all flows, since routes may take
-/// an idle one there unseen.
+/// Between probes that only check on a gap, or look for a way to a client that has acknowledged nothing.
+constexpr Duration kSlowProbePeriod = 4 * StallWatch::kVisitPeriod;
+/// For a link whose losses may all be one client's.
+constexpr Duration kProbePeriodOnALossyLink = 2s;
+/// With less than this unacknowledged, the congestion window holds nothing back.
+constexpr std::uint32_t kLeastWindow = 4 * 1024;
+/// For so long after trouble on any way, every flow is probed in turn.
 constexpr Duration kUnrest = 1min;
-constexpr size_t kLeastSlices = 5;
-constexpr double kLargestSlice = 0.05;  // of `max_connections`
+constexpr std::uint64_t kSlices = StallWatch::kProbePeriod / StallWatch::kVisitPeriod;
+/// A flow that is being nudged has all the help there is, and a probe can only show that it needs none.
+constexpr std::uint64_t kSlicesOfTheNudged = 3 * kSlices;
 
-/// A client that has vanished says little about its link.
-bool shows_loss(int unanswered_probes) {
-  return unanswered_probes >= kProbesInFlight &&
-         unanswered_probes * StallWatch::kVisitPeriod < kShortPatience;
+Duration silence_of(const FlowState& state, Instant now) {
+  return state.unanswered_since ? now - *state.unanswered_since : Duration();
+}
+
+bool ignores_probes(const FlowState& state, Instant now) {
+  const Duration silence = silence_of(state, now);
+  return silence >= StallWatch::kAnswerTime && silence < kLongestSilence;
+}
+
+/// Such a client says little about its link.
+bool has_vanished(const FlowState& state, Instant now) {
+  return silence_of(state, now) >= kShortPatience;
+}
+
+/// A client that waits for its answer sends nothing, so no nudge would draw a packet from it.
+bool needs_slow_probe(const FlowState& state, Instant now) {
+  return (state.tracker.misses_bytes() || state.tracker.awaits_acknowledgement()) &&
+         now - state.last_probed >= kSlowProbePeriod;
 }
 
 }  // namespace
 
+bool StallWatch::may_nudge(Duration silence, Instant now) const {
+  return silence >= kNudgeInPeaceAfter || now < common_unrest_until_;
+}
+
+bool StallWatch::is_cut_off(const FlowState& state, Instant now) const {
+  return (ignores_probes(state, now) && may_nudge(silence_of(state, now), now)) ||
+         common_losses_.is_full(state.way);
+}
+
 void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment,
                             Instant now) {
-  using enum FlowState::Doubt;
-  const bool was_doubted = state.doubt == open || state.doubt == given_up;
-  state.doubt = state.doubt == open || state.doubt == answered ? answered : none;
+  const bool was_cut_off = is_cut_off(state, now) || losses_.is_full(state.way);
+  const bool was_asked = std::exchange(state.unanswered_since, std::nullopt).has_value();
+  state.probe = FlowState::Probe::none;
   state.news.anything = true;
   state.news.data |= !segment.payload.empty();
   state.news.all_clear |= state.tracker.is_all_clear(segment);
+  state.has_shown_loss = false;
   losses_.note_arrival(state.way);
+  common_losses_.note_arrival(state.way);
 
   // The segment may be a late retransmission. Without timestamps its ACK measures no round trip, so the
   // client keeps the doubled timer for its next loss, and by then nudges no longer shorten it.
   const bool is_next = !segment.payload.empty() && segment.sequence == state.tracker.received();
-  if (is_next && !segment.options.timestamps && (state.is_nudged || losses_.is_full(state.way)))
-    nudge(flow, state, 2);
+  if (is_next && !segment.options.timestamps && (state.is_unwound || was_cut_off)) unwind(flow, state, 2);
 
-  if (state.is_nudged || state.tracker.misses_bytes() ||
-      (was_doubted && state.tracker.awaits_acknowledgement())) {
+  if (state.is_unwound || state.tracker.misses_bytes() ||
+      (was_asked && state.tracker.awaits_acknowledgement()))
     begin_visits(flow, state, now);
-  } else if (state.tracker.is_in_mid_write() && losses_.is_full(state.way)) {
-    doubt(flow, state, now);
-  }
 }
 
 void StallWatch::note_retransmission(const packet::Flow& flow, FlowState& state, Instant now) {
-  if (state.doubt == FlowState::Doubt::open || state.doubt == FlowState::Doubt::given_up) return;
-  losses_.note_loss(state.way);
+  if (has_vanished(state, now)) return;
+  note_loss(state);
   begin_visits(flow, state, now);
 }
 
 void StallWatch::doubt(const packet::Flow& flow, FlowState& state, Instant now) {
-  using enum FlowState::Doubt;
-  if (state.is_stalled || state.doubt == given_up || state.tracker.has_ended()) return;
-  if (std::exchange(state.doubt, open) == none) doubts_.push_back({now + kVisitPeriod, flow, state.id});
+  state.probe = FlowState::Probe::due;
+  enqueue(flow, state, now);
+}
+
+void StallWatch::enqueue(const packet::Flow& flow, FlowState& state, Instant now) {
+  if (state.is_stalled || state.tracker.has_ended() || std::exchange(state.is_doubted, true)) return;
+  doubts_.push_back({now + kNudgePeriod, flow, state.id});
 }
 
 void StallWatch::begin_visits(const packet::Flow& flow, FlowState& state, Instant since) {
@@ -82,29 +111,99 @@ FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
 }
 
 double StallWatch::fullest_budget() const {
-  return kPacketRate * settings_.max_connections * to_seconds(kVisitPeriod);
+  return kPacketRate * static_cast<double>(std::max(flows_.size(), kLeastFlows)) * to_seconds(kVisitPeriod);
 }
 
 std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
+  // Sites may have reset any of its clients meanwhile, and need a moment to learn that it is back.
+  if (last_tick_ != Instant() && now - last_tick_ > Witness::kPatience) roll_call_ = now + kMoment;
+  const Duration elapsed = std::min(now - std::exchange(last_tick_, now), kVisitPeriod);
   // An overloaded gateway loses packets too, and must not answer that with more work.
-  const double earned = idle_share * kPacketRate * settings_.max_connections * to_seconds(now - last_tick_);
-  for (double* budget : {&budget_for_doubts_, &budget_for_stalls_})
-    *budget = std::min(*budget + earned, fullest_budget());
-  last_tick_ = now;
+  const double earned = idle_share * fullest_budget() * to_seconds(elapsed) / to_seconds(kVisitPeriod);
+  budget_ = std::min(budget_ + earned, fullest_budget());
 
+  if (now >= next_sweep_) sweep(now);
+  // What the clients seem to owe may be waiting in this shard's own socket, where each answer would join it.
+  const bool keeps_up = mesh_.input_lag(now) <= kVisitPeriod / 2;
+  std::vector<packet::Flow> hopeless = visit_stalled(now, keeps_up);
+  if (keeps_up) visit_doubted(now, elapsed);
+  return hopeless;
+}
+
+void StallWatch::look_at_sites() {
+  sound_sites_.clear();
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
-    if (site.reachable && site.id == mesh::principal_of(site.id)) {
-      reachable_.insert(site.id);
-      if (site.loss > LinkLosses::kTroubledLoss) suspects_.insert(site.id);
-    } else {
+    if (!site.reachable || site.id != mesh::principal_of(site.id)) {
       suspect(site.id);
+      continue;
+    }
+    reachable_.insert(site.id);
+    if (site.loss > LinkLosses::kTroubledLoss) {
+      common_losses_.note_lossy_backhaul(site.id);
+    } else {
+      sound_sites_.push_back(site.id);
     }
   }
-  if (now >= next_sweep_) sweep(now);
-  // What the clients seem to owe may be waiting in this node's own socket, where each answer would join it.
-  const bool is_behind = mesh_.input_lag(now) > kVisitPeriod / 2;
-  if (!is_behind) probe_doubted(now);
+}
 
+void StallWatch::sweep(Instant now) {
+  next_sweep_ = std::max(next_sweep_ + kVisitPeriod, now + kVisitPeriod / 2);
+  losses_.fade();
+  common_losses_.fade();
+  look_at_sites();
+  const bool everyone = roll_call_ && now >= *roll_call_;
+  if (everyone) roll_call_.reset();
+  if (everyone || common_losses_.any_is_full() || !suspects_.empty())
+    unrest_until_ = common_unrest_until_ = now + kUnrest;
+  if (losses_.any_is_full()) unrest_until_ = now + kUnrest;
+  const bool unrest = now < unrest_until_;
+  if (!unrest && doubts_.empty()) return;
+
+  ++sweeps_;
+  for (auto& [flow, state] : flows_) {
+    const bool is_its_turn = state.is_doubted ? (state.id.value + sweeps_) % kSlicesOfTheNudged == 0
+                                              : unrest && (state.id.value + sweeps_) % kSlices == 0;
+    if (everyone || is_its_turn || suspects_.contains(state.way.site)) {
+      doubt(flow, state, now);
+    } else if (unrest && !state.is_doubted && common_losses_.is_full(state.way)) {
+      enqueue(flow, state, now);
+    } else if (!state.is_doubted && now - state.last_probed >= kProbePeriodOnALossyLink &&
+               losses_.is_full(state.way)) {
+      doubt(flow, state, now);
+    }
+  }
+  suspects_.clear();
+}
+
+void StallWatch::visit_doubted(Instant now, Duration elapsed) {
+  // Flows that were doubted together are spread over half a period.
+  auto left = static_cast<std::int64_t>(2 * doubts_.size()) * elapsed / kNudgePeriod + 1;
+  for (; left-- > 0 && budget_ > 0 && !doubts_.empty() && doubts_.front().due <= now; doubts_.pop_front()) {
+    const Doubt next = doubts_.front();
+    FlowState* state = find(next.flow, next.id);
+    if (state == nullptr) continue;
+    state->is_doubted = false;
+    if (state->is_stalled || state->tracker.has_ended()) continue;
+    count_lost_probe(*state, now);
+    const bool cut_off = is_cut_off(*state, now);
+    if (cut_off) nudge(next.flow, *state, any_way_out(*state), 1);
+    // A flow with a rival ends unless its client answers, so one lost probe must not decide that.
+    const bool is_asked_again =
+        state->unanswered_since && (state->rival != FlowState::Rival::none || needs_slow_probe(*state, now));
+    if (state->probe == FlowState::Probe::due || is_asked_again) probe(next.flow, *state, now);
+    if (cut_off || (state->unanswered_since && silence_of(*state, now) < kLongestSilence))
+      enqueue(next.flow, *state, now);
+  }
+}
+
+// The site behind a full link would otherwise send many times its usual load. A flow keeps to one site for a
+// while, so that its nudges come evenly.
+WayIn StallWatch::any_way_out(const FlowState& state) const {
+  if (sound_sites_.empty()) return state.way;
+  return {sound_sites_[(state.id.value + sweeps_ / kSlices) % sound_sites_.size()]};
+}
+
+std::vector<packet::Flow> StallWatch::visit_stalled(Instant now, bool may_help) {
   std::vector<packet::Flow> hopeless;
   for (; !visits_.empty() && visits_.front().due <= now; visits_.pop_front()) {
     Visit visit = visits_.front();
@@ -112,12 +211,12 @@ std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
     if (state == nullptr) continue;
     const Stall::Verdict verdict = judge(visit, *state, now);
     if (verdict == Stall::Verdict::waiting) {
-      if (!is_behind) help(visit, *state, now);
+      if (may_help) help(visit, *state, now);
       visit.due = std::max(visit.due + kVisitPeriod, now + kVisitPeriod / 2);
       visits_.push_back(visit);
       continue;
     }
-    state->is_stalled = state->is_nudged = false;
+    state->is_stalled = state->is_unwound = false;
     // A rival that came during the stall must not win unless the client has been asked.
     if (verdict == Stall::Verdict::unheard || state->rival != FlowState::Rival::none)
       doubt(visit.flow, *state, now);
@@ -127,42 +226,6 @@ std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
   return hopeless;
 }
 
-void StallWatch::sweep(Instant now) {
-  next_sweep_ = now + kSweepPeriod;
-  if (losses_.any_is_full() || !suspects_.empty()) unrest_until_ = now + kUnrest;
-  if (now < unrest_until_) {
-    const auto most_in_a_slice = static_cast<size_t>(kLargestSlice * settings_.max_connections) + 1;
-    const size_t slices = std::max(kLeastSlices, flows_.size() / most_in_a_slice);
-    slice_ = (slice_ + 1) % slices;
-    for (auto& [flow, state] : flows_) {
-      if (state.id.value % slices == slice_ || losses_.is_full(state.way) ||
-          suspects_.contains(state.way.site))
-        doubt(flow, state, now);
-    }
-  }
-  suspects_.clear();
-  losses_.fade();
-}
-
-void StallWatch::probe_doubted(Instant now) {
-  using enum FlowState::Doubt;
-  for (; budget_for_doubts_ > 0 && !doubts_.empty() && doubts_.front().due <= now; doubts_.pop_front()) {
-    const Doubt next = doubts_.front();
-    FlowState* state = find(next.flow, next.id);
-    if (state == nullptr) continue;
-    if (state->doubt == answered || state->is_stalled || state->tracker.has_ended()) {
-      state->doubt = none;
-    } else if (next.probes == kMostProbes) {
-      state->doubt = given_up;
-    } else {
-      if (shows_loss(next.probes)) losses_.note_loss(state->way);
-      --budget_for_doubts_;
-      probe(next.flow, *state, next.probes + 1);
-      doubts_.push_back({now + kVisitPeriod, next.flow, next.id, next.probes + 1});
-    }
-  }
-}
-
 Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
   // Time in which its site was gone, or the gateway paused, is not the client's.
   if (!router_.reaches(state.way.site) || now - visit.due > kMoment) return Stall::Verdict::unheard;
@@ -170,48 +233,70 @@ Stall::Verdict StallWatch::judge(Visit& visit, FlowState& state, Instant now) {
   const FlowState::News news = std::exchange(state.news, {});
   // The client's own word outranks a gap that a forged segment made, once it can no longer be an overtaken
   // ACK.
-  if (news.all_clear && !news.data && now - visit.stall.since() >= kMoment)
+  if (news.all_clear && !news.data && visit.stall.is_inbound() && now - visit.stall.since() >= kMoment)
     state.tracker.forget_missing_bytes();
-  if (news.anything) visit.unanswered = 0;
-  if (shows_loss(visit.unanswered)) losses_.note_loss(state.way);
+  count_lost_probe(state, now);
   return visit.stall.look(state.tracker, news.anything, now);
 }
 
-void StallWatch::help(Visit& visit, FlowState& state, Instant now) {
+void StallWatch::help(const Visit& visit, FlowState& state, Instant now) {
   const Tracker& tracker = state.tracker;
   const Duration stood = now - visit.stall.since();
   // Short of budget, those nearer to their deadline come first.
-  if (stood < kMoment && budget_for_stalls_ < fullest_budget() / 2) return;
-  // Our first flight is usually TLS's, which the client answers at once.
-  const bool is_opening = tracker.awaits_acknowledgement() && tracker.acknowledged() == state.cookie + 1;
-  const bool owes_bytes = tracker.misses_bytes() || (is_opening && losses_.is_full(state.way));
-  const bool is_urgent = stood >= kNudgeInPeaceAfter || now < unrest_until_;
-  if (stood > Duration() && (state.is_nudged || (owes_bytes && is_urgent))) nudge(visit.flow, state, 1);
-  if (tracker.awaits_acknowledgement() && stood >= kMoment)
-    stack_.write(nudge_about(segment_to_client(visit.flow, packet::kAck, tracker.acknowledged(), 0)));
-  // A known gap needs probes only in case it was forged.
-  if (budget_for_stalls_ > 0 && (!tracker.misses_bytes() || ++visit.number % 4 == 0)) {
-    --budget_for_stalls_;
-    probe(visit.flow, state, ++visit.unanswered);
+  if (budget_ <= (stood < kMoment ? 0 : -fullest_budget())) return;
+  if (tracker.misses_bytes() && (state.is_unwound || stood >= kNudgeInPeaceAfter || now < unrest_until_)) {
+    unwind(visit.flow, state, 1);
+  } else if (is_cut_off(state, now)) {
+    nudge(visit.flow, state, state.way, 1);
   }
+  // Otherwise the client probably has the whole answer, and its ACK can wait.
+  const bool needs_acknowledgement =
+      tracker.awaits_acknowledgement() &&
+      (visit.stall.was_heard() || tracker.sent() - tracker.acknowledged() >= kLeastWindow);
+  if (needs_acknowledgement && stood >= kMoment) nudge_ours_(visit.flow, tracker.acknowledged());
+  // A known gap needs probes only in case it was forged.
+  const bool is_in_question = !state.unanswered_since && !common_losses_.is_full(state.way);
+  if ((!tracker.misses_bytes() && (needs_acknowledgement || is_in_question)) ||
+      (stood >= kSlowProbePeriod && needs_slow_probe(state, now)))
+    probe(visit.flow, state, now);
 }
 
-void StallWatch::probe(const packet::Flow& flow, const FlowState& state, int number) {
+void StallWatch::note_loss(FlowState& state) {
+  losses_.note_loss(state.way);
+  if (!std::exchange(state.has_shown_loss, true)) common_losses_.note_loss(state.way);
+}
+
+void StallWatch::count_lost_probe(FlowState& state, Instant now) {
+  if (state.probe != FlowState::Probe::sent || !ignores_probes(state, now)) return;
+  state.probe = FlowState::Probe::none;
+  if (!has_vanished(state, now)) note_loss(state);
+}
+
+void StallWatch::probe(const packet::Flow& flow, FlowState& state, Instant now) {
+  --budget_;
   ++counts_.probes;
+  state.probe = FlowState::Probe::sent;
+  state.last_probed = now;
   // The link may no longer reach the client, or its number mean another since a reload. An answer shows the
   // way.
-  router_.reply({state.way.site, number % 4 == 0 ? kAnyLink : state.way.link},
+  state.probed_by_any_link = silence_of(state, now) >= kAnswerTime && !state.probed_by_any_link;
+  state.unanswered_since = state.unanswered_since.value_or(now);
+  router_.reply({state.way.site, state.probed_by_any_link ? kAnyLink : state.way.link},
                 probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()));
 }
 
-void StallWatch::nudge(const packet::Flow& flow, FlowState& state, int doublings) {
-  if (budget_for_stalls_ <= 0) return;
+void StallWatch::unwind(const packet::Flow& flow, FlowState& state, int doublings) {
+  if (budget_ <= -fullest_budget()) return;
+  nudge(flow, state, state.way, std::exchange(state.is_unwound, true) ? doublings : kMostDoublings);
+}
+
+void StallWatch::nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times) {
+  // A program that has yet to ask how its connect() went would be told of the error.
+  if (!state.tracker.client_has_sent()) return;
   const Bytes missing = segment_from_client(flow, packet::kAck, state.tracker.received());
-  for (int left = std::exchange(state.is_nudged, true) ? doublings : kMostDoublings; left > 0; --left) {
-    --budget_for_stalls_;
-    ++counts_.nudges;
-    router_.nudge(state.way, missing);
-  }
+  budget_ -= times;
+  counts_.nudges += times;
+  while (times-- > 0) router_.nudge(way, missing);
 }
 
 }  // namespace seawall::flows

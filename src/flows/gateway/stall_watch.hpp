@@ -4,18 +4,21 @@
 //   (well) ───────────────────▶ doubted ───────────────────────────▶ stalled ───────────▶ reset
 //
 // A client whose request meets a dead site or a full link doubles its wait each time, and the gateway may see
-// none of its tries. So a doubted flow is probed until its client answers, which shows how much it has sent
-// and received. In a stalled flow, whichever end is sitting on lost bytes is nudged: told by ICMP that its
-// segment did not arrive, which undoes one doubling (RFC 6069).
+// none of its tries. So a flow whose way in is losing packets is nudged: told by ICMP that its next segment
+// did not arrive, which undoes one doubling (RFC 6069) and does nothing to a client that has sent none. A
+// probe tells which flows those are. It is not repeated soon, since its answer has no better chance of
+// arriving than the request itself, and is worth less.
+//
+// All that it knows and spends follows from its own flows, so each shard has one to itself.
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <set>
 
 #include "flows/gateway/flow_state.hpp"
 #include "flows/gateway/link_losses.hpp"
 #include "flows/gateway/stall.hpp"
-#include "flows/gateway/tcp_stack.hpp"
 
 namespace seawall::flows {
 
@@ -23,6 +26,16 @@ class StallWatch {
  public:
   /// TCP's shortest retransmission timer, so each doubling is undone before it counts.
   static constexpr Duration kVisitPeriod = 200ms;
+  /// That timer and a typical round trip. Most doubted flows are idle, so they get no more than they could
+  /// use.
+  static constexpr Duration kNudgePeriod = 300ms;
+  /// While there is trouble anywhere, since routes may take an idle flow there unseen.
+  static constexpr Duration kProbePeriod = 10s;
+  /// A probe that has had no answer for this long was lost.
+  static constexpr Duration kAnswerTime = 500ms;
+
+  /// Nudges the gateway's own TCP about the byte that its client expects.
+  using NudgeOurs = std::function<void(const packet::Flow&, std::uint32_t acknowledged)>;
 
   struct Counts {
     std::uint64_t probes = 0;
@@ -30,13 +43,10 @@ class StallWatch {
     std::uint64_t hopeless = 0;
   };
 
-  /// Its budgets follow `max_connections`, so a full gateway of any size gets round its flows in the same
-  /// time.
-  StallWatch(const mesh::Mesh& mesh, const config::GatewaySettings& settings, FlowStates& flows,
-             ReplyRouter& router, const TcpStack& stack)
-      : mesh_(mesh), settings_(settings), flows_(flows), router_(router), stack_(stack) {}
+  StallWatch(const mesh::Mesh& mesh, FlowStates& flows, ReplyRouter& router, NudgeOurs nudge_ours)
+      : mesh_(mesh), flows_(flows), router_(router), nudge_ours_(std::move(nudge_ours)) {}
 
-  /// Probes a flow until its client has been heard from.
+  /// Probes a flow, and nudges it until its client has been heard from.
   void doubt(const packet::Flow& flow, FlowState& state, Instant now);
   /// Call after the flow's tracker has seen a segment from the client, and before the kernel does. `now` may
   /// be earlier for a flow that has only just been adopted: when its handshake was.
@@ -49,6 +59,9 @@ class StallWatch {
   /// Call several times in each kVisitPeriod. Returns the flows that are past saving.
   [[nodiscard]] std::vector<packet::Flow> tick(Instant now, double idle_share);
 
+  /// Whether a client that has been silent for so long may be nudged, though none of its bytes is known to be
+  /// missing.
+  [[nodiscard]] bool may_nudge(Duration silence, Instant now) const;
   [[nodiscard]] const Counts& counts() const { return counts_; }
   [[nodiscard]] size_t watched_count() const { return doubts_.size() + visits_.size(); }
 
@@ -57,45 +70,52 @@ class StallWatch {
     Instant due;
     packet::Flow flow;
     FlowId id;
-    int probes = 0;
   };
   struct Visit {
     Instant due;
     packet::Flow flow;
     FlowId id;
     Stall stall;
-    int number = 0;
-    int unanswered = 0;  // probes since the client was last heard
   };
 
   [[nodiscard]] FlowState* find(const packet::Flow& flow, FlowId id) const;
   [[nodiscard]] double fullest_budget() const;
+  [[nodiscard]] bool is_cut_off(const FlowState& state, Instant now) const;
+  [[nodiscard]] WayIn any_way_out(const FlowState& state) const;
+  void enqueue(const packet::Flow& flow, FlowState& state, Instant now);
   void begin_visits(const packet::Flow& flow, FlowState& state, Instant since);
+  void look_at_sites();
   void sweep(Instant now);
-  void probe_doubted(Instant now);
+  void visit_doubted(Instant now, Duration elapsed);
+  std::vector<packet::Flow> visit_stalled(Instant now, bool may_help);
   Stall::Verdict judge(Visit& visit, FlowState& state, Instant now);
-  void help(Visit& visit, FlowState& state, Instant now);
-  /// `number` counts from 1 since the client was last heard.
-  void probe(const packet::Flow& flow, const FlowState& state, int number);
+  void help(const Visit& visit, FlowState& state, Instant now);
+  void note_loss(FlowState& state);
+  void count_lost_probe(FlowState& state, Instant now);
+  void probe(const packet::Flow& flow, FlowState& state, Instant now);
   /// Undoes so many doublings or, the first time in a stall, all.
-  void nudge(const packet::Flow& flow, FlowState& state, int doublings);
+  void unwind(const packet::Flow& flow, FlowState& state, int doublings);
+  void nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times);
 
   const mesh::Mesh& mesh_;
-  const config::GatewaySettings& settings_;
   FlowStates& flows_;
   ReplyRouter& router_;
-  const TcpStack& stack_;
+  NudgeOurs nudge_ours_;
   std::deque<Doubt> doubts_;
   std::deque<Visit> visits_;
-  double budget_for_doubts_ = 0;  // in packets
-  double budget_for_stalls_ = 0;
+  double budget_ = 0;  // in packets; only stalls may overdraw it
   LinkLosses losses_;
+  // Here each silence counts once, so that one client's own outage gets nobody nudged.
+  LinkLosses common_losses_;
   std::set<mesh::NodeId> reachable_;
   std::set<mesh::NodeId> suspects_;
+  std::vector<mesh::NodeId> sound_sites_;
   Instant last_tick_;
   Instant next_sweep_;
   Instant unrest_until_;
-  size_t slice_ = 0;
+  Instant common_unrest_until_;
+  std::optional<Instant> roll_call_;  // of every flow, after a pause
+  std::uint64_t sweeps_ = 0;
   Counts counts_;
 };
 

@@ -61,10 +61,9 @@ bool Tracker::note_inbound(const packet::TcpPacket& segment) {
                   : is_after(end_of(segment), arrived_);
   progress_ += has_news ? 1 : 0;
   client_reset_ &= !has_news;  // it was forged, and too inexact for the kernel
+  client_has_sent_ |= !is_bare(segment) || is_after(segment.sequence, received_);
   advance(client_sent_, end_of(segment));
   if (!is_after(segment.sequence, arrived_)) advance(arrived_, end_of(segment));
-  if (!is_bare(segment) && end_of(segment) == client_sent_)
-    mid_write_ = (segment.flags & (packet::kPsh | packet::kFin)) == 0;
   client_window_is_open_ = segment.window != 0;
   client_finished_ |= (segment.flags & packet::kFin) != 0;
   return has_news;
@@ -92,10 +91,6 @@ void Tracker::note_our_reset(Instant now) {
 
 bool Tracker::is_all_clear(const packet::TcpPacket& segment) const {
   return is_bare(segment) && segment.sequence == arrived_;
-}
-
-void Tracker::forget_missing_bytes() {
-  if (std::exchange(client_sent_, arrived_) != arrived_) mid_write_ = false;
 }
 
 bool Tracker::is_over(Instant now) const {

@@ -45,9 +45,8 @@ class Tracker {
   [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_ && our_window_is_open_; }
   /// Whether a segment from the client says that all it has sent has come.
   [[nodiscard]] bool is_all_clear(const packet::TcpPacket& segment) const;
-  void forget_missing_bytes();
-  /// The client's furthest segment lacked PSH, which the last that it has queued must bear (RFC 9293).
-  [[nodiscard]] bool is_in_mid_write() const { return mid_write_ && our_window_is_open_; }
+  void forget_missing_bytes() { client_sent_ = arrived_; }
+  [[nodiscard]] bool client_has_sent() const { return client_has_sent_; }
   [[nodiscard]] bool client_has_room() const { return client_window_is_open_; }
   /// Either end has reset the connection, or the client has all that we will ever send.
   [[nodiscard]] bool has_ended() const { return we_reset_ || client_reset_ || is_told(); }
@@ -71,7 +70,7 @@ class Tracker {
   std::uint32_t progress_ = 0;
   Scoreboard inbound_;
   Scoreboard outbound_;
-  bool mid_write_ = false;
+  bool client_has_sent_ = false;
   bool our_window_is_open_ = true;
   bool client_window_is_open_ = true;
   bool we_finished_ = false;

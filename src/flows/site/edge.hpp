@@ -5,7 +5,8 @@
 
 namespace seawall::flows {
 
-/// What a site's end of the tunnels needs from the side that faces the internet.
+/// What a site's end of the tunnels needs from the side that faces the internet. Forwarding threads
+/// call add_flow(), remove_flow(), flow_fullness() and set_doors() too, one at a time.
 class Edge {
  public:
   virtual ~Edge() = default;
@@ -23,7 +24,10 @@ class Edge {
                         std::span<const filter::CookieKeys> former) = 0;
   /// Without doors, SYNs get no answer at all.
   virtual void set_doors(const Endpoint& service, const std::optional<Doors>& doors) = 0;
-  virtual void send(ByteView ip, Link link) = 0;
+  /// Has the flow's thread send a packet to its client.
+  virtual void send(const packet::Flow& flow, ByteView ip, Link link) = 0;
+  /// Has each thread call Forwarder::reset_recent().
+  virtual void reset_recent(mesh::RunId run) = 0;
   /// The links, kAnyLink among them, for which send() knows of no router that reaches the client.
   [[nodiscard]] virtual std::vector<Link> dead_ends() const { return {}; }
 };

@@ -1,5 +1,7 @@
 #include "flows/site/orphans.hpp"
 
+#include "flows/tcp/state.hpp"
+
 namespace seawall::flows {
 namespace {
 
@@ -10,7 +12,6 @@ constexpr Duration kLeastWait = 2s;
 constexpr Duration kMemory = 15s;
 /// TCP's first window (RFC 6928).
 constexpr std::uint32_t kFirstFlight = 10;
-constexpr std::uint32_t kTimestampBytes = 12;
 
 }  // namespace
 

@@ -1,4 +1,4 @@
-// The flows that this site has carried in the last few seconds, and the numbers at which their clients are
+// The flows that one thread has carried in the last few seconds, and the numbers at which their clients are
 // likely to accept a reset.
 #pragma once
 
@@ -47,10 +47,13 @@ class RecentFlows {
     if (!sighting.sent || is_after(end_of(reply), *sighting.sent)) sighting.sent = end_of(reply);
   }
 
+  /// Call before any other use.
   void tick(Instant now) {
     if (now < next_turn_) return;
+    if (now >= next_turn_ + kMemory) newer_ = {};
     next_turn_ = now + kMemory;
     older_ = std::exchange(newer_, {});
+    newer_.reserve(older_.size());
   }
 
   void for_each(const std::function<void(const packet::Flow&, const Sighting&)>& visit) const {

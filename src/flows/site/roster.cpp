@@ -165,9 +165,7 @@ bool Roster::knows_all_flows_of(Instant then) const {
     const Entry& entry = found->second;
     // That its last run has ended is not enough: it may have started another, unheard by us.
     if (!is_usable(gateway->id)) return entry.declared_dead;
-    // Beacons of 0.2.0 have no position.
-    return entry.last_beacon > then && entry.beacon_position != 0 &&
-           directory_.find_run(entry.run)->position >= entry.beacon_position;
+    return entry.last_beacon > then && directory_.find_run(entry.run)->position >= entry.beacon_position;
   });
 }
 
@@ -185,7 +183,7 @@ bool Roster::is_usable(NodeId gateway) const {
   if (fate_of_gateway(gateway) != Fate::alive) return false;
   const Entry& entry = entries_.at(gateway);
   const Directory::Run& run = *directory_.find_run(entry.run);
-  return entry.room && !run.awaited && can_sign(run.keys);
+  return entry.room && mesh_.find_peer(gateway)->packet_lanes > 0 && !run.awaited && can_sign(run.keys);
 }
 
 }  // namespace seawall::flows

@@ -34,7 +34,7 @@ void Undertaker::tick(Instant now) {
       spdlog::warn(
           "{} {}; resetting its {} connections", gateway != nullptr ? gateway->name : "a former gateway",
           fate == Fate::dead ? "is silent to a quorum" : "has restarted or retired", run.flows.size());
-      reset_recent(id);
+      edge_.reset_recent(id);
     }
     if (open_case.to_probe.empty() && open_case.rounds < kRounds && now >= open_case.next_round) {
       begin_round(run, open_case, now);
@@ -42,24 +42,16 @@ void Undertaker::tick(Instant now) {
     for (size_t count = 0; count < kProbesInATick && !open_case.to_probe.empty(); ++count) {
       const auto [flow, cookie] = open_case.to_probe.back();
       open_case.to_probe.pop_back();
-      if (run.flows.contains(flow)) edge_.send(probe_to_client(flow, cookie, 0), kAnyLink);
+      if (run.flows.contains(flow)) edge_.send(flow, probe_to_client(flow, cookie, 0), kAnyLink);
     }
   }
 }
 
-void Undertaker::reset_recent(RunId run) {
-  recent_.for_each([&](const packet::Flow& flow, const RecentFlows::Sighting& sighting) {
-    if (sighting.run != run) return;
-    if (sighting.acknowledged) edge_.send(reset_to_client(flow, *sighting.acknowledged), sighting.link);
-    if (sighting.sent && sighting.sent != sighting.acknowledged)
-      edge_.send(reset_to_client(flow, *sighting.sent), sighting.link);
-  });
-}
-
 void Undertaker::begin_round(const Directory::Run& run, Case& open_case, Instant now) const {
-  const size_t position = config_.find_site(self_) - config_.sites.data();
+  const std::vector<const config::Machine*> machines = config_.machines();
+  const size_t position = std::ranges::find(machines, self_, &config::Machine::id) - machines.begin();
   for (const auto& [flow, cookie] : run.flows) {
-    if ((cookie + open_case.rounds) % config_.sites.size() == position)
+    if ((cookie + open_case.rounds) % machines.size() == position)
       open_case.to_probe.emplace_back(flow, cookie);
   }
   open_case.next_round = now + kFirstGap + kGapGrowth * static_cast<int>(open_case.rounds++);

@@ -7,7 +7,6 @@
 
 #include <map>
 
-#include "flows/site/recent_flows.hpp"
 #include "flows/site/roster.hpp"
 
 namespace seawall::flows {
@@ -15,8 +14,8 @@ namespace seawall::flows {
 class Undertaker {
  public:
   Undertaker(NodeId self, const config::MeshConfig& config, const Directory& directory, const Roster& roster,
-             const RecentFlows& recent, Edge& edge)
-      : self_(self), config_(config), directory_(directory), roster_(roster), recent_(recent), edge_(edge) {}
+             Edge& edge)
+      : self_(self), config_(config), directory_(directory), roster_(roster), edge_(edge) {}
 
   /// Call ten times a second.
   void tick(Instant now);
@@ -28,14 +27,12 @@ class Undertaker {
     std::vector<std::pair<packet::Flow, std::uint32_t>> to_probe;
   };
 
-  void reset_recent(RunId run);
   void begin_round(const Directory::Run& run, Case& open_case, Instant now) const;
 
   NodeId self_;
   const config::MeshConfig& config_;
   const Directory& directory_;
   const Roster& roster_;
-  const RecentFlows& recent_;
   Edge& edge_;
   std::map<RunId, Case> cases_;
 };

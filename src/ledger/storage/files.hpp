@@ -2,6 +2,9 @@
 #pragma once
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // the same functions, with the widest vectors that the processor has
+#endif
 
 #include <bit>
 #include <utility>

@@ -125,6 +125,12 @@ JournalWriter::JournalWriter(Disk& disk, Generation generation)
       file_(disk.create_uncached(file_name(kJournalKind, generation))),
       frame_(sizeof(FrameHeader), '\0') {}
 
+void JournalWriter::start_next() {
+  file_ = disk_.create_uncached(file_name(kJournalKind, ++generation_));
+  large_file_.reset();
+  size_ = large_size_ = 0;
+}
+
 BlobId JournalWriter::append_blob(std::string_view bytes) {
   const BlobId id = blobs_end();
   append(frame_, bytes_of(BlobHeader{static_cast<std::uint32_t>(bytes.size()),
@@ -138,8 +144,8 @@ BlobId JournalWriter::append_blob(std::string_view bytes) {
   return id;
 }
 
-void JournalWriter::commit(const StoreState& state, const Memtable& table, Position first,
-                           const std::string* head) {
+void JournalWriter::seal(const StoreState& state, const Memtable& table, Position first,
+                         const std::string* head) {
   frame_.append(sizeof(std::uint64_t), '\0');
   FrameHeader header{.blob_bytes = static_cast<std::uint32_t>(frame_.size() - sizeof header),
                      .records = static_cast<std::uint32_t>(table.extent().end - first),
@@ -158,32 +164,48 @@ void JournalWriter::commit(const StoreState& state, const Memtable& table, Posit
   std::memcpy(&frame_[sizeof header + header.blob_bytes - sizeof without_blobs], &without_blobs,
               sizeof without_blobs);
   std::memcpy(frame_.data(), &header, sizeof header);
-  header.checksum = checksum(bytes_in(frame_).subspan(kUncheckedBytes), committed_end());
-  std::memcpy(frame_.data(), &header, sizeof header);
-
-  if (!new_large_.empty()) commit_large();
-  file_->write(size_, bytes_in(frame_));
-  file_->sync();
-  if (size_ == 0) disk_.sync_names();
   size_ += frame_.size();
+  large_size_ += new_large_.size();
+  frame_.swap(sealed_frame_);
+  new_large_.swap(sealed_large_);
   frame_.resize(sizeof header);
+  new_large_.clear();
 }
 
-void JournalWriter::commit_large() {
-  if (!large_file_) large_file_ = disk_.create_uncached(file_name(kLargeKind, generation_));
-  large_file_->write(large_size_, bytes_in(new_large_));
-  large_file_->sync();
-  if (large_size_ == 0) disk_.sync_names();
-  large_size_ += new_large_.size();
-  new_large_.clear();
+void JournalWriter::write() {
+  const auto append_to = [this](File& file, std::uint64_t end, std::string_view bytes) {
+    file.write(end - bytes.size(), bytes_in(bytes));
+    file.sync();
+    if (end == bytes.size()) disk_.sync_names();
+  };
+  const std::uint64_t sum =
+      checksum(bytes_in(sealed_frame_).subspan(kUncheckedBytes), committed_end() - sealed_frame_.size());
+  std::memcpy(&sealed_frame_[offsetof(FrameHeader, checksum)], &sum, sizeof sum);
+  if (!sealed_large_.empty()) {
+    if (!large_file_) large_file_ = disk_.create_uncached(file_name(kLargeKind, generation_));
+    append_to(*large_file_, large_size_, sealed_large_);
+  }
+  append_to(*file_, size_, sealed_frame_);
+}
+
+void JournalWriter::start_write(const Jobs& jobs) {
+  writing_ = jobs.start([this] { write(); });
+}
+
+bool JournalWriter::finish_write() {
+  if (!writing_.valid()) return false;
+  writing_.get();
+  return true;
 }
 
 bool JournalWriter::read_blob(BlobId id, OpenFiles& files, std::string& out) const {
   const Generation generation = generation_of(id);
   const auto read = [&](std::string_view kind, std::uint64_t offset, std::span<std::byte> into) {
     const std::uint64_t committed = kind == kLargeKind ? large_size_ : size_;
-    if (generation != generation_ || offset < committed)
+    if (generation != generation_ || offset < committed) {
+      if (generation == generation_ && writing_.valid()) writing_.wait();
       return offset <= INT32_MAX && files.read(file_name(kind, generation), offset, into);
+    }
     const std::string& fresh = kind == kLargeKind ? new_large_ : frame_;
     offset -= committed;
     return offset <= fresh.size() &&

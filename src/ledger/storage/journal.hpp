@@ -8,6 +8,7 @@
 // are in a second file, which can be deleted sooner. No journal is written to again after a restart.
 #pragma once
 
+#include "ledger/storage/jobs.hpp"
 #include "ledger/storage/memtable.hpp"
 
 namespace seawall::ledger::storage {
@@ -35,9 +36,16 @@ class JournalWriter {
  public:
   JournalWriter(Disk& disk, Generation generation);
 
+  /// Goes on to the next generation's files, with the same buffers.
+  void start_next();
   BlobId append_blob(std::string_view bytes);
-  /// Makes durable the blobs so far, and the table's records from `first`.
-  void commit(const StoreState& state, const Memtable& table, Position first, const std::string* head);
+  /// Makes a commit of the blobs so far, and the table's records from `first`. It must be written before the
+  /// next.
+  void seal(const StoreState& state, const Memtable& table, Position first, const std::string* head);
+  /// Makes it durable, at once or as a job. The last is false if no job was started.
+  void write();
+  void start_write(const Jobs& jobs);
+  bool finish_write();
   /// It sees what is not yet committed. Nothing if the blob's file is gone or damaged.
   bool read_blob(BlobId id, OpenFiles& files, std::string& out) const;
 
@@ -49,17 +57,19 @@ class JournalWriter {
   [[nodiscard]] std::uint64_t large_size() const { return large_size_; }
 
  private:
-  void commit_large();
-
   Disk& disk_;
   Generation generation_;
   std::unique_ptr<File> file_;
   std::unique_ptr<File> large_file_;
+  /// With the sealed commit.
   std::uint64_t size_ = 0;
   std::uint64_t large_size_ = 0;
-  /// What is not yet committed.
+  /// What is not yet sealed.
   std::string frame_;
   std::string new_large_;
+  std::string sealed_frame_;
+  std::string sealed_large_;
+  std::future<void> writing_;
 };
 
 /// The commits of a journal that can be read.

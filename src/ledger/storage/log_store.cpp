@@ -24,6 +24,14 @@ struct Ended {
   std::future<IndexFile::Ptr> archiving;  ///< Not valid once it is archived.
 };
 
+/// An empty one that need not grow, since that and the first touch of its slots would hold up a commit.
+std::unique_ptr<Memtable> make_table(std::unique_ptr<Memtable> retired, size_t records) {
+  if (!retired) retired = std::make_unique<Memtable>(0);
+  retired->clear();
+  retired->reserve(2 * records, records * 3 / 4);
+  return retired;
+}
+
 }  // namespace
 
 struct LogStore::Open {
@@ -31,7 +39,6 @@ struct LogStore::Open {
       : state(last.state),
         head(last.head),
         committed(last.table->extent().end),
-        table(std::make_unique<Memtable>(committed)),
         loss(disk),
         blob_files(listing),
         files(disk),
@@ -61,7 +68,8 @@ struct LogStore::Open {
   Archive archive;
   Index index;
   std::vector<Ended> ended;  ///< Oldest first.
-  std::unique_ptr<Memtable> spare_table;
+  std::unique_ptr<Memtable> retired_table;
+  std::future<std::unique_ptr<Memtable>> next_table;
   std::future<void> deleting;
 
   std::string blob;  ///< What the last read returned.
@@ -85,6 +93,8 @@ std::optional<std::string> LogStore::open() {
   if (has_all_expired_) shed_expired(listing, last);
   disk_->sync_names();
   auto store = std::make_unique<Open>(*disk_, options_.jobs, listing, last);
+  store->table = make_table(nullptr, options_.generation_records);
+  store->table->start_at(store->committed);
   store->last_end = last.end;
   store->space = disk_->space();
 
@@ -109,7 +119,15 @@ std::optional<std::string> LogStore::open() {
   store->journal.emplace(*disk_, generation + 1);
   store->space = disk_->space();
   open_ = std::move(store);
+  prepare_next_table();
   return open_->head;
+}
+
+void LogStore::prepare_next_table() {
+  open_->next_table = options_.jobs.start(
+      [retired = std::move(open_->retired_table), records = options_.generation_records]() mutable {
+        return make_table(std::move(retired), records);
+      });
 }
 
 // Files go only after a commit has said so, and a disk without a byte to spare takes no commit.
@@ -139,12 +157,14 @@ Group LogStore::find(const Key& key) {
     return position < begin() ? Group() : table.group_at(position);
   };
   if (const auto position = open_->table->find(key)) return live(*open_->table, *position);
-  const bool may_be_indexed = open_->index.may_have(hash_of(key));
-  for (const Ended& ended : std::views::reverse(open_->ended)) {
-    if (!may_be_indexed && !ended.archiving.valid()) break;
-    if (const auto position = ended.table->find(key)) return live(*ended.table, *position);
+  auto ended = open_->ended.rbegin();
+  for (; ended != open_->ended.rend() && ended->archiving.valid(); ++ended) {
+    if (const auto position = ended->table->find(key)) return live(*ended->table, *position);
   }
-  if (!may_be_indexed) return {};
+  if (!open_->index.may_have(hash_of(key))) return {};
+  for (; ended != open_->ended.rend(); ++ended) {
+    if (const auto position = ended->table->find(key)) return live(*ended->table, *position);
+  }
   Group found;
   open_->index.find(hash_of(key), [&](Position position) {
     if (position < begin()) return true;
@@ -155,11 +175,14 @@ Group LogStore::find(const Key& key) {
   return found;
 }
 
-void LogStore::prefetch(const Key& key) {
+void LogStore::prefetch(const Key& key, bool is_recent) {
   const std::uint64_t hash = hash_of(key);
   open_->table->prefetch(hash);
-  for (const Ended& ended : open_->ended) ended.table->prefetch(hash);
-  open_->index.prefetch(hash);
+  for (const Ended& ended : std::views::reverse(open_->ended)) {
+    if (is_recent || ended.archiving.valid()) ended.table->prefetch(hash);
+    if (is_recent) break;
+  }
+  if (!is_recent) open_->index.prefetch(hash);
 }
 
 std::span<const Record> LogStore::read(Position from, size_t limit) {
@@ -220,24 +243,42 @@ void LogStore::expire(Position records, BlobId blobs) {
 }
 
 void LogStore::commit() {
+  write_commit(false);
+}
+
+void LogStore::start_commit() {
+  write_commit(true);
+}
+
+void LogStore::write_commit(bool may_overlap) {
   Open& store = *open_;
   JournalWriter& journal = *store.journal;
   const bool needs_head = std::exchange(store.has_new_head, false) || journal.size() == 0;
-  journal.commit(store.state, *store.table, store.committed,
-                 needs_head && store.head ? &*store.head : nullptr);
+  journal.seal(store.state, *store.table, store.committed, needs_head && store.head ? &*store.head : nullptr);
   store.committed = end();
-  store.last_end = journal.committed_end();
-  has_all_expired_ = has_shed_ = false;
-  store.last_commit->note(store.last_end);
-  if (is_only_copy_) store.last_commit->sync();
-  store.loss.clear();
 
   // On a small disk, the reserve must hold a few generations.
   const std::uint64_t byte_limit =
       std::min(options_.generation_bytes, reserve_bytes(store.space.capacity) / 4);
-  if (std::exchange(store.is_cut, false) || store.table->extent().size() >= options_.generation_records ||
-      journal.size() + journal.large_size() >= byte_limit)
-    end_generation();
+  const bool is_last = std::exchange(store.is_cut, false) ||
+                       store.table->extent().size() >= options_.generation_records ||
+                       journal.size() + journal.large_size() >= byte_limit;
+  if (may_overlap && !is_last) return journal.start_write(options_.jobs);
+  journal.write();
+  follow_commit(is_last);
+}
+
+void LogStore::finish_commit() {
+  if (open_->journal->finish_write()) follow_commit(false);
+}
+
+void LogStore::follow_commit(bool ends_generation) {
+  open_->last_end = open_->journal->committed_end();
+  has_all_expired_ = has_shed_ = false;
+  open_->last_commit->note(open_->last_end);
+  if (is_only_copy_) open_->last_commit->sync();
+  open_->loss.clear();
+  if (ends_generation) end_generation();
   take_archived();
   tidy();
 }
@@ -246,12 +287,12 @@ void LogStore::end_generation() {
   Open& store = *open_;
   const Generation generation = store.journal->generation();
   store.blob_files.add(*store.journal);
-  store.journal.emplace(*disk_, generation + 1);
+  store.journal->start_next();
   const Extent extent = store.table->extent();
   Ended& ended = store.ended.emplace_back(Ended{generation, Clock::now(), std::move(store.table)});
-  store.table = store.spare_table ? std::move(store.spare_table) : std::make_unique<Memtable>(extent.end);
-  store.table->reuse(extent.end);
-  store.table->reserve(std::bit_ceil(extent.size() * 5 / 4));
+  store.table = store.next_table.get();
+  store.table->start_at(extent.end);
+  prepare_next_table();
   ended.archiving = options_.jobs.start([this, &store, &table = *ended.table, id = store.state.id, extent] {
     if (extent.size() == 0) return IndexFile::Ptr();
     store.archive.write(table, extent);
@@ -273,7 +314,7 @@ void LogStore::take_archived() {
   if (all.empty() || all.front().archiving.valid()) return;
   if (!is_surplus(all.front()) && Clock::now() - all.front().time < options_.linger) return;
   if (all.front().table->extent().size() >= options_.generation_records / 4)
-    open_->spare_table = std::move(all.front().table);
+    open_->retired_table = std::move(all.front().table);
   all.erase(all.begin());
 }
 

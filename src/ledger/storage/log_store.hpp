@@ -39,7 +39,7 @@ class LogStore final : public Store {
   void note_all_expired() override { has_all_expired_ = true; }
   void set_only_copy(bool is_only) override { is_only_copy_ = is_only; }
   Group find(const Key& key) override;
-  void prefetch(const Key& key) override;
+  void prefetch(const Key& key, bool is_recent) override;
   std::span<const Record> read(Position from, size_t limit) override;
   std::optional<std::string_view> read_blob(BlobId id) override;
   [[nodiscard]] Position begin() const override;
@@ -53,6 +53,8 @@ class LogStore final : public Store {
   BlobId cut() override;
   void expire(Position records, BlobId blobs) override;
   void commit() override;
+  void start_commit() override;
+  void finish_commit() override;
 
   bool has_room() override;
   [[nodiscard]] std::uint64_t size_bytes() const override;
@@ -63,6 +65,9 @@ class LogStore final : public Store {
   void shed_expired(Disk::Listing& listing, Replay& last);
   /// What is free once all so far is committed and archived.
   [[nodiscard]] std::uint64_t spare_bytes() const;
+  void write_commit(bool may_overlap);
+  void follow_commit(bool ends_generation);
+  void prepare_next_table();
   void end_generation();
   void take_archived();
   void tidy();

@@ -7,13 +7,6 @@
 
 namespace seawall::ledger::storage {
 
-/// It is stored. A voter has only some of the ranges, so the key's own first bytes would not spread.
-inline std::uint64_t hash_of(const Key& key) {
-  const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(key);
-  const __uint128_t product = __uint128_t{low ^ (high * 0x9e3779b97f4a7c15)} * 0xbf58476d1ce4e5b9;
-  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
-}
-
 /// Where a key's group starts, counted from the first position of a memtable or an index file.
 struct [[gnu::packed]] IndexEntry {
   std::uint64_t hash;
@@ -25,9 +18,11 @@ class Memtable {
   explicit Memtable(Position first) : first_(first) {}
 
   /// Empties it and keeps its memory, since fresh pages cost more than all that is done with them.
-  void reuse(Position first);
-  /// So that it need not be copied as it grows. What is not used is never touched.
-  void reserve(size_t records) { records_.reserve(records); }
+  void clear();
+  /// While it is empty.
+  void start_at(Position first) { first_ = first; }
+  /// So that it need not be copied as it grows. Room for records is not touched until it is used.
+  void reserve(size_t records, size_t keys);
   void append(Group group);
 
   [[nodiscard]] std::optional<Position> find(const Key& key) const {
@@ -66,10 +61,11 @@ class Memtable {
       if (slot.offset == kFree || (slot.hash == hash && records_[slot.offset].key == key)) return index;
     }
   }
-  void grow();
+  void grow(size_t slots);
 
   Position first_;
-  PagedVector<Record> records_;
+  /// Filled from front to back. Touching a fresh huge page can take milliseconds in a virtual machine.
+  std::vector<Record> records_;
   std::vector<std::uint8_t> group_sizes_;
   /// Open addressing, at most half full, so that a look-up reads one cache line.
   PagedVector<Slot> slots_ = PagedVector<Slot>(512);

@@ -13,6 +13,10 @@ template <class Value>
 struct PageAllocator {
   using value_type = Value;
 
+  PageAllocator() = default;
+  template <class Other>
+  PageAllocator(const PageAllocator<Other>& /*other*/) {}  // NOLINT(google-explicit-constructor): as std's is
+
   Value* allocate(size_t count) {
     void* pages =
         ::mmap(nullptr, count * sizeof(Value), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

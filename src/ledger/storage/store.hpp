@@ -61,8 +61,8 @@ class Store {
 
   /// The key's newest group. Empty if it has none, or that has expired. It may be kUnreadable.
   virtual Group find(const Key& key) = 0;
-  /// A hint that find() will follow.
-  virtual void prefetch(const Key& /*key*/) {}
+  /// A hint that find() will follow, for a key that was probably just appended, or probably not.
+  virtual void prefetch(const Key& /*key*/, bool /*is_recent*/) {}
   /// Records in the order of appending, from a position in [begin(), end()). At least one, at most `limit`.
   virtual std::span<const Record> read(Position from, size_t limit) = 0;
   /// Nothing once it has expired or was dropped for want of space.
@@ -90,6 +90,10 @@ class Store {
   virtual void expire(Position records, BlobId blobs) = 0;
   /// Makes all changes durable together. Called up to 500 times a second.
   virtual void commit() = 0;
+  /// The same in two halves. Between them the next changes may be made, but for expire(), cut() and the head.
+  virtual void start_commit() = 0;
+  /// Does nothing if none was started.
+  virtual void finish_commit() = 0;
 
   /// False while so little space is left that only claims already made should be finished. It counts what
   /// is not yet committed.

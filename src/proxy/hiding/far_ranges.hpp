@@ -1,4 +1,4 @@
-// What a worker knows of the ranges that begin far into a body. Without it, each piece of a download would
+// What a shard knows of the ranges that begin far into a body. Without it, each piece of a download would
 // draw all before it from the application again.
 #pragma once
 
@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "proxy/hiding/hider.hpp"
+#include "proxy/worker/usage.hpp"
 
 namespace seawall::proxy {
 
@@ -18,13 +19,20 @@ struct SearchedFile {
 
 class FarRanges {
  public:
+  explicit FarRanges(Usage& usage) : usage_(usage) {}
+
   /// Requests share one only if they differ in nothing but the range, and the same addresses are hidden.
   /// Any field may choose the body, or hold a guess that spares an address its mask.
   std::shared_ptr<SearchedFile> file_for(const Hider& hider, const Viewer& viewer);
 
-  int skipping = 0;  ///< So many are reading through a body to reach their start.
+  /// False if too many are reading through a body to reach their start.
+  bool begin_skipping() { return usage_.try_take(Usage::kFarRanges, kMostForEachWorker * usage_.workers); }
+  void end_skipping() { usage_.add(Usage::kFarRanges, -1); }
 
  private:
+  static constexpr size_t kMostForEachWorker = 8;
+
+  Usage& usage_;
   std::deque<std::pair<std::string, std::shared_ptr<SearchedFile>>> files_;  // the last used is last
 };
 

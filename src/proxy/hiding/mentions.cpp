@@ -190,38 +190,43 @@ std::optional<Mention> read_at(Text text, size_t anchor, bool with_ipv6, Wanted 
   return read(read_big_ip_cookie, anchor + 1);
 }
 
-constexpr size_t kLanes = 16;
-constexpr size_t kLookahead = 5;
-using Lanes = std::uint8_t __attribute__((vector_size(kLanes)));
+constexpr size_t kLanes = 64;
+constexpr size_t kPlacesPerStep = kLanes - 9;  // the rest is what the last of them looks at
 
-/// Tests sixteen places at once, and rules out nearly all of them: amounts, dates and times among the rest.
-/// Returns a byte for each, which is not 0 at an anchor.
-std::array<std::uint64_t, 2> find_anchors(const char* text, bool with_ipv6) {
-  const auto at = [&](size_t offset) {
-    Lanes lanes;
-    std::memcpy(&lanes, text + offset, kLanes);
-    return lanes;
+/// Classifies 64 bytes at once, and rules out nearly every place: amounts, dates and times among the rest.
+/// Returns a bit for each anchor.
+std::uint64_t find_anchors(const char* text, bool with_ipv6) {
+  using Lanes = std::uint8_t __attribute__((vector_size(kLanes)));
+  using Bits = bool __attribute__((ext_vector_type(kLanes)));
+  Lanes bytes;
+  std::memcpy(&bytes, text, kLanes);
+  const auto within = [&](std::uint8_t first, std::uint8_t last) {
+    return __builtin_bit_cast(
+        std::uint64_t,
+        __builtin_convertvector(bytes - first <= static_cast<std::uint8_t>(last - first), Bits));
   };
-  const auto within = [](Lanes lanes, std::uint8_t first, std::uint8_t last) {
-    return lanes - first <= static_cast<std::uint8_t>(last - first);
-  };
-  const auto digit = [&](size_t offset) { return within(at(offset), '0', '9'); };
-  const auto separator = [&](size_t offset) { return within(at(offset), '-', '.'); };
-  const auto hex = [&](size_t offset) { return digit(offset) | within(at(offset) | 0x20, 'a', 'f'); };
-  const auto escape = [&](size_t offset) {
-    return within(at(offset), '%', '&') | within(at(offset), '[', '\\');
-  };
-  const auto goes_on = separator(3) | separator(4) | separator(5) | ((at(2) == '0') & (at(5) == '0'));
-  auto found = digit(0) & ((separator(1) & digit(2) & goes_on) | escape(1));
-  found |= (at(0) == '/') & (at(1) == '/') & digit(2);
-  found |= ((at(0) | 0x20) == 'f') & ((at(1) == ':') | escape(1));
-  found |= digit(0) & (at(1) == 'o') & digit(2);
+  const auto is = [&](std::uint8_t byte) { return within(byte, byte); };
+  const std::uint64_t digit = within('0', '9');
+  const std::uint64_t zero = is('0');
+  const std::uint64_t separator = within('-', '.');
+  const std::uint64_t escape = within('%', '&') | within('[', '\\');
+  const std::uint64_t slash = is('/');
+  const std::uint64_t colon = is(':');
+  // A group has one to three digits, and a dotted address has two more separators after its first.
+  const auto a_group_later = [](std::uint64_t bits) { return bits >> 2 | bits >> 3 | bits >> 4; };
+  const std::uint64_t two_more = a_group_later((separator & a_group_later(separator | escape)) | escape) >> 1;
+  const std::uint64_t ends_cookie = zero >> 2 & zero >> 5;
+  const std::uint64_t route_domain = digit & is('o') >> 1;
+  std::uint64_t found = digit & ((separator >> 1 & digit >> 2 & (two_more | ends_cookie)) | escape >> 1);
+  found |= ((slash & slash >> 1) | route_domain) & digit >> 2;
+  found |= (is('f') | is('F')) & (colon | escape) >> 1;
   if (with_ipv6) {
-    const auto colon = [&](size_t offset) { return (at(offset) == ':') | (at(offset) == '-'); };
-    found |= hex(0) & ((colon(1) & (hex(2) | colon(2))) | escape(1) | ((at(1) == '.') & (at(4) == '6')));
-    found |= (((at(0) == 'v') & (at(1) == 'i')) | (digit(0) & (at(1) == 'o'))) & hex(2) & hex(3);
+    const std::uint64_t hex = digit | within('a', 'f') | within('A', 'F');
+    const std::uint64_t mark = colon | is('-');
+    found |= hex & ((mark >> 1 & (hex | mark) >> 2) | escape >> 1 | (is('.') >> 1 & is('6') >> 4));
+    found |= ((is('v') & is('i') >> 1) | route_domain) & hex >> 2 & hex >> 3;
   }
-  return std::bit_cast<std::array<std::uint64_t, 2>>(found & 1);
+  return found & ((std::uint64_t{1} << kPlacesPerStep) - 1);
 }
 
 }  // namespace
@@ -230,23 +235,19 @@ std::vector<Mention> find_mentions(std::string_view text, bool with_ipv6, Wanted
   static_assert(std::endian::native == std::endian::little);
   std::vector<Mention> mentions;
   size_t taken = 0;
-  const auto search = [&](const char* bytes, size_t offset) {
-    const auto anchors = find_anchors(bytes, with_ipv6);
-    if ((anchors[0] | anchors[1]) == 0) return;
-    for (size_t half = 0; half < 2; ++half) {
-      for (std::uint64_t bits = anchors[half]; bits != 0; bits &= bits - 1) {
-        const size_t anchor = offset + 8 * half + std::countr_zero(bits) / 8;
-        const auto mention = anchor < taken ? std::nullopt : read_at(text, anchor, with_ipv6, is_wanted);
-        if (!mention || mention->offset < taken) continue;
-        mentions.push_back(*mention);
-        taken = mention->offset + mention->length;
-      }
+  for (size_t at = 0; at < text.size(); at += kPlacesPerStep) {
+    std::array<char, kLanes> padded;
+    const bool is_short = text.size() - at < kLanes;
+    if (is_short) text.copy((padded = {}).data(), kLanes, at);
+    for (std::uint64_t bits = find_anchors(is_short ? padded.data() : &text[at], with_ipv6); bits != 0;
+         bits &= bits - 1) {
+      const size_t anchor = at + std::countr_zero(bits);
+      const auto mention = anchor < taken ? std::nullopt : read_at(text, anchor, with_ipv6, is_wanted);
+      if (!mention || mention->offset < taken) continue;
+      mentions.push_back(*mention);
+      taken = mention->offset + mention->length;
     }
-  };
-  std::array<char, 3 * kLanes> padded{};
-  const size_t last = text.size() < kLookahead ? 0 : (text.size() - kLookahead) / kLanes * kLanes;
-  text.copy(padded.data(), padded.size(), last);
-  for (size_t at = 0; at < text.size(); at += kLanes) search(at < last ? &text[at] : &padded[at - last], at);
+  }
   return mentions;
 }
 

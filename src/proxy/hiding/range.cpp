@@ -16,7 +16,6 @@ constexpr std::uint64_t kMarginBytes = 16384;
 constexpr std::uint64_t kTailBytes = std::uint64_t{256} << 10;
 /// What lies before a range costs its client nothing, so only a few at a time may skip more than this.
 constexpr std::uint64_t kFarBytes = std::uint64_t{32} << 20;
-constexpr int kMaxFarRanges = 8;
 /// None may skip more than this of what has not been searched before.
 constexpr std::uint64_t kMaxSkippedBytes = std::uint64_t{1} << 30;
 constexpr std::uint64_t kMaxOffset = std::uint64_t{1} << 62;
@@ -227,14 +226,13 @@ void Range::on_whole_body(const Head& answer, std::uint64_t length) {
 
 bool Range::begin_skipping() {
   if (wanted().begin <= at_ + kFarBytes) return true;
-  is_counted_ = far_ranges_.skipping < kMaxFarRanges &&
-                wanted().begin <= kMaxSkippedBytes + (file_ ? file_->clean_bytes : 0);
-  if (is_counted_) ++far_ranges_.skipping;
+  is_counted_ =
+      wanted().begin <= kMaxSkippedBytes + (file_ ? file_->clean_bytes : 0) && far_ranges_.begin_skipping();
   return is_counted_;
 }
 
 void Range::end_skipping() {
-  if (std::exchange(is_counted_, false)) --far_ranges_.skipping;
+  if (std::exchange(is_counted_, false)) far_ranges_.end_skipping();
 }
 
 void Range::give_up() {

@@ -28,7 +28,7 @@ bool is_harmless(const Mention& mention) {
 void TextMasker::mask(std::string& part, bool is_last) {
   if (!hider_->is_on() && carried_.empty()) return;
   survey(part);
-  part.insert(0, carried_);
+  if (!carried_.empty()) part.insert(0, carried_);
   if (options.may_have_checksum && start_ == 0) is_wide_ = begins_wide(part);
   const size_t from = context_bytes_;
   const bool with_ipv6 = hider_->with_ipv6(*viewer_);

@@ -6,6 +6,7 @@
 #include <array>
 #include <boost/beast/http/status.hpp>
 #include <ctime>
+#include <utility>
 
 namespace seawall::proxy {
 namespace {
@@ -98,7 +99,7 @@ void write_answer(std::string& out, const Answer& answer, std::string_view metho
   if (has_body)
     framing =
         answer.trailers.empty() ? Framing::of_length(answer.body.size()) : Framing{Framing::Kind::chunked};
-  out.reserve(out.size() + answer.body.size() + 512);
+  out.reserve(out.size() + answer.body.size() + kUsualHeadBytes);
   write_head(out, answer.head, framing);
   write_body(out, answer.body, framing, true, answer.trailers);
 }
@@ -114,10 +115,12 @@ bool is_live(const Head& head) {
 
 void add_date(Head& head) {
   if (head.find("Date") != nullptr) return;
-  const std::time_t now = std::time(nullptr);
-  std::tm parts{};
-  std::array<char, 32> text{};
-  std::strftime(text.data(), text.size(), "%a, %d %b %Y %H:%M:%S GMT", gmtime_r(&now, &parts));
+  thread_local std::time_t written_at = 0;
+  thread_local std::array<char, 32> text{};
+  if (const std::time_t now = std::time(nullptr); std::exchange(written_at, now) != now) {
+    std::tm parts{};
+    std::strftime(text.data(), text.size(), "%a, %d %b %Y %H:%M:%S GMT", gmtime_r(&now, &parts));
+  }
   head.fields.push_back({"Date", text.data()});
 }
 

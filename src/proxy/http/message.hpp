@@ -55,6 +55,8 @@ struct Framing {
   static Framing of_length(std::uint64_t length) { return {Kind::length, length}; }
 };
 
+constexpr size_t kUsualHeadBytes = 512;
+
 /// Appends the head as HTTP/1.1. Unless the framing is `none`, it takes the place of any Content-Length.
 void write_head(std::string& out, const Head& head, Framing framing);
 /// Appends the next part of a body. Only the chunked framing has room for trailers behind the last.

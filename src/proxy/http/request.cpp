@@ -16,22 +16,32 @@ bool is_authority(std::string_view text) {
   });
 }
 
+bool is_absolute(std::string_view target) {
+  return starts_ignoring_case(target, "http://") || starts_ignoring_case(target, "https://");
+}
+
 /// "http://host/path" becomes "/path", and its host overrules the Host field.
 bool make_target_relative(Head& head) {
   if (head.target.starts_with('/')) return true;
   if (head.target == "*") return head.method == "OPTIONS";
-  if (!starts_ignoring_case(head.target, "http://") && !starts_ignoring_case(head.target, "https://")) {
-    return false;
-  }
-  const size_t host = head.target.find("//") + 2;
-  const size_t path = std::min(head.target.find_first_of("/?", host), head.target.size());
-  head.set("Host", std::string_view(head.target).substr(host, path - host));
-  head.target.erase(0, path);
+  if (!is_absolute(head.target)) return false;
+  const std::string_view authority = authority_of(head);
+  head.set("Host", authority);
+  head.target.erase(0, authority.end() - head.target.data());
   if (!head.target.starts_with('/')) head.target.insert(0, "/");
   return true;
 }
 
 }  // namespace
+
+std::string_view authority_of(const Head& head) {
+  if (is_absolute(head.target)) {
+    const std::string_view rest = std::string_view(head.target).substr(head.target.find("//") + 2);
+    return rest.substr(0, rest.find_first_of("/?"));
+  }
+  const std::string* host = head.find("Host");
+  return host == nullptr ? std::string_view() : *host;
+}
 
 std::optional<Refusal> prepare_request(Head& head, const Sender& sender) {
   if (head.method == "CONNECT") return Refusal::unsupported;

@@ -6,8 +6,8 @@
 
 #include "base/address.hpp"
 #include "proxy/http/message.hpp"
-#include "proxy/io/tls.hpp"
 #include "proxy/outcomes.hpp"
+#include "proxy/tls/context.hpp"
 
 namespace seawall::proxy {
 
@@ -19,6 +19,9 @@ struct Sender {
   std::optional<ClientCertificate> certificate;
   std::vector<IpAddress> hidden_at_home;  ///< Of a guest: the addresses that only its home hides.
 };
+
+/// The host and port that the client asks for, unchecked. Empty if it names none.
+std::string_view authority_of(const Head& head);
 
 /// Checks the target and Host, removes what only the gateway may say about a client, and says it.
 std::optional<Refusal> prepare_request(Head& head, const Sender& sender);

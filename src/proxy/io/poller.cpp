@@ -9,7 +9,6 @@
 namespace seawall::proxy {
 
 constexpr size_t kQueuedPerTurn = 32;
-constexpr std::uint64_t kDescriptorBits = 0xffff'ffff;
 /// A longer gap between two readings of the clock is a stall.
 constexpr Duration kLongestStep = 50ms;
 
@@ -17,14 +16,9 @@ Poller::Poller(std::function<Instant()> clock)
     : epoll_(check_errno(epoll_create1(EPOLL_CLOEXEC), "create an epoll instance")),
       clock_(std::move(clock)) {}
 
-Poller::Entry* Poller::find(Key key) {
-  Entry& entry = entries_[key & kDescriptorBits];
-  return entry.listener != nullptr && entry.use == key >> 32 ? &entry : nullptr;
-}
-
 bool Poller::control(int operation, int fd, bool writing) {
   epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET | (writing ? EPOLLOUT : 0U),
-                    .data = {.u64 = key_of(fd)}};
+                    .data = {.u64 = std::uint64_t{entries_[fd].use} << 32 | fd}};
   return epoll_ctl(epoll_.get(), operation, fd, &event) == 0;
 }
 
@@ -41,23 +35,28 @@ bool Poller::add(int fd, Listener& listener) {
 }
 
 void Poller::remove(int fd) {
-  entries_[fd].listener = nullptr;
+  if (Listener* listener = std::exchange(entries_[fd].listener, nullptr)) listener->hook_.unlink();
   epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr);
 }
 
-void Poller::enqueue(int fd, std::uint32_t events) {
-  entries_[fd].queued_events |= events;
-  if (std::exchange(entries_[fd].is_queued, true)) return;
-  if (entries_[fd].rank == Rank::handshake) {
-    handshakes_.emplace_back(key_of(fd), running_time_);
-  } else {
-    requests_.emplace_back(key_of(fd), woken_);
-  }
+void Poller::rank(Listener& listener, Rank rank) {
+  if (std::exchange(listener.rank_, rank) == rank || !listener.is_queued()) return;
+  listener.hook_.unlink();
+  enqueue(listener);
 }
 
-void Poller::defer(Listener& listener) {
-  forget(listener);
-  deferred_.push_back(&listener);
+void Poller::enqueue(Listener& listener) {
+  if (!has_queue()) on_work();
+  read_clock();
+  enqueue(listener, 0);
+}
+
+void Poller::enqueue(Listener& listener, std::uint32_t events) {
+  listener.queued_events_ |= events;
+  if (listener.is_queued()) return;
+  listener.queued_ = listener.ranks_as_handshake() ? running_time_ : last_reading_;
+  listener.queued_turn_ = turn_;
+  (listener.ranks_as_handshake() ? handshakes_ : requests_).push_back(listener);
 }
 
 Instant Poller::read_clock() {
@@ -66,35 +65,32 @@ Instant Poller::read_clock() {
   return now;
 }
 
-void Poller::deliver(Key key, bool is_overdue) {
-  Entry* entry = find(key);
-  if (entry == nullptr) return;
-  entry->is_queued = false;
-  const std::uint32_t events = std::exchange(entry->queued_events, 0);
-  is_overdue ? entry->listener->on_overdue() : entry->listener->on_ready(events);
+// One that queues itself again meanwhile waits for the next turn.
+void Poller::serve_requests() {
+  ++turn_;
+  for (size_t left = kQueuedPerTurn; left > 0 && !requests_.empty(); --left) {
+    Listener& listener = requests_.front();
+    if (listener.queued_turn_ == turn_) break;
+    requests_.pop_front();
+    listener.on_ready(std::exchange(listener.queued_events_, 0));
+  }
 }
 
-void Poller::serve_queues() {
-  for (size_t left = std::min(kQueuedPerTurn, requests_.size()); left > 0; --left) {
-    const Key key = requests_.front().first;
-    requests_.pop_front();
-    deliver(key, false);
-  }
-  for (size_t left = std::min(kQueuedPerTurn, deferred_.size()); left > 0 && !deferred_.empty(); --left) {
-    Listener& listener = *deferred_.front();
-    deferred_.pop_front();
-    listener.on_ready(0);
-  }
+// Their share is of all the time that they have waited, since packets and claims are handled between polls.
+void Poller::serve_handshakes() {
   if (handshakes_.empty()) return;
   const Instant began = read_clock();
-  const Instant end = began + std::min(began - woken_, kLongestStep) / 3;
-  for (size_t left = std::min(kQueuedPerTurn, handshakes_.size()); left > 0; --left) {
+  const Duration waited = running_time_ - std::max(handshakes_served_, handshakes_.front().queued_);
+  const Instant end = began + std::min(waited, kLongestStep) / 3;
+  for (size_t left = kQueuedPerTurn; left > 0 && !handshakes_.empty(); --left) {
     const bool is_overdue = handshake_lag() > kLongestHandshakeLag;
-    const Key key = handshakes_.front().first;
+    Listener& listener = handshakes_.front();
     handshakes_.pop_front();
-    deliver(key, is_overdue);
+    const std::uint32_t events = std::exchange(listener.queued_events_, 0);
+    is_overdue ? listener.on_overdue() : listener.on_ready(events);
     if (read_clock() > end && !is_overdue) break;
   }
+  handshakes_served_ = running_time_;
 }
 
 Instant Poller::poll(Duration patience) {
@@ -103,17 +99,26 @@ Instant Poller::poll(Duration patience) {
   const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(patience).count();
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), std::max<int>(timeout_ms, 0));
   woken_ = read_clock();
+  is_delivering_ = true;
   for (int i = 0; i < count; ++i) {
-    const Entry* entry = find(events[i].data.u64);
-    if (entry == nullptr) continue;
-    if (entry->rank == Rank::in_hand) {
-      entry->listener->on_ready(events[i].events);
+    const auto fd = static_cast<int>(events[i].data.u64 & 0xffff'ffff);
+    const Entry entry = entries_[fd];
+    if (entry.listener == nullptr || entry.use != events[i].data.u64 >> 32) continue;
+    if (entry.listener->rank_ != Rank::in_hand) {
+      enqueue(*entry.listener, events[i].events);
     } else {
-      enqueue(static_cast<int>(events[i].data.u64 & kDescriptorBits), events[i].events);
+      entry.listener->on_ready(events[i].events);
     }
   }
-  serve_queues();
+  serve_requests();
+  serve_handshakes();
+  is_delivering_ = false;
   return woken_;
+}
+
+Instant Poller::behind_since() const {
+  if (!requests_.empty()) return requests_.front().queued_;
+  return is_delivering_ ? woken_ : clock_();
 }
 
 }  // namespace seawall::proxy

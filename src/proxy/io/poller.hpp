@@ -2,8 +2,8 @@
 // system call nor memory, which matters with a million idle connections.
 #pragma once
 
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <vector>
 
@@ -14,6 +14,11 @@ namespace seawall::proxy {
 
 class Poller {
  public:
+  /// Events that bring new work queue, and each turn takes a few after all the other events. An overloaded
+  /// process then finishes what it has begun, instead of beginning everything. Handshakes cost the most, and
+  /// get a quarter of the time, or all that requests leave.
+  enum class Rank : std::uint8_t { in_hand, request, handshake };
+
   class Listener {
    public:
     /// Gets epoll's event bits.
@@ -23,12 +28,17 @@ class Poller {
 
    protected:
     ~Listener() = default;
-  };
+    [[nodiscard]] bool is_queued() const { return hook_.is_linked(); }
+    [[nodiscard]] bool ranks_as_handshake() const { return rank_ == Rank::handshake; }
 
-  /// Events that bring new work queue, and each turn takes a few after all the other events. An overloaded
-  /// process then finishes what it has begun, instead of beginning everything. Handshakes cost the most, and
-  /// get a quarter of the time, or all that requests leave.
-  enum class Rank : std::uint8_t { in_hand, request, handshake };
+   private:
+    friend Poller;
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> hook_;
+    Instant queued_;  // for a handshake, by running_time_
+    std::uint32_t queued_events_ = 0;
+    std::uint16_t queued_turn_ = 0;
+    Rank rank_ = Rank::in_hand;
+  };
 
   /// Leaves time to answer its first request within 2 s.
   static constexpr Duration kLongestHandshakeLag = 1200ms;
@@ -40,20 +50,19 @@ class Poller {
   /// Listeners hear of room to write unless they turn that off.
   void watch_writing(int fd, bool on);
   void remove(int fd);
-  void rank(int fd, Rank rank) { entries_[fd].rank = rank; }
+  void rank(Listener& listener, Rank rank);
   /// Wakes the listener again in a later turn, behind the others.
-  void repeat_events(int fd) { enqueue(fd, 0); }
-  /// The same for a listener without a descriptor. It must be forgotten before it is destroyed.
-  void defer(Listener& listener);
-  void forget(Listener& listener) { std::erase(deferred_, &listener); }
-  [[nodiscard]] bool has_queue() const {
-    return !deferred_.empty() || !requests_.empty() || !handshakes_.empty();
-  }
-  /// When the oldest request that is being served, or is still queued, was seen.
-  [[nodiscard]] Instant behind_since() const { return requests_.empty() ? woken_ : requests_.front().second; }
+  /// It needs no descriptor.
+  void enqueue(Listener& listener);
+  /// Called when enqueue() has given an idle poller work, which fd() does not show.
+  std::function<void()> on_work = [] {};
+  [[nodiscard]] bool has_queue() const { return !requests_.empty() || !handshakes_.empty(); }
+  /// When the oldest request that is being served, or is still queued, was seen. Work that no event of this
+  /// poller has brought is only as late as the queue.
+  [[nodiscard]] Instant behind_since() const;
   /// How long the oldest handshake has waited for other work. A stall of the process hardly counts.
   [[nodiscard]] Duration handshake_lag() const {
-    return handshakes_.empty() ? Duration() : running_time_ - handshakes_.front().second;
+    return handshakes_.empty() ? Duration() : running_time_ - handshakes_.front().queued_;
   }
 
   /// Waits up to `patience` for events and delivers them. Returns when the wait ended.
@@ -65,32 +74,28 @@ class Poller {
   struct Entry {
     Listener* listener = nullptr;
     std::uint32_t use = 0;  // tells a late event for an earlier owner of the descriptor's number
-    std::uint32_t queued_events = 0;
-    bool is_queued = false;
-    Rank rank = Rank::in_hand;
   };
+  using Queue = boost::intrusive::list<
+      Listener, boost::intrusive::member_hook<Listener, decltype(Listener::hook_), &Listener::hook_>,
+      boost::intrusive::constant_time_size<false>>;
 
-  /// A descriptor and its use.
-  using Key = std::uint64_t;
-
-  [[nodiscard]] Key key_of(int fd) const { return Key{entries_[fd].use} << 32 | fd; }
-  /// Null if it has been removed.
-  Entry* find(Key key);
   bool control(int operation, int fd, bool writing);
-  void enqueue(int fd, std::uint32_t events);
-  void deliver(Key key, bool is_overdue);
-  void serve_queues();
+  void enqueue(Listener& listener, std::uint32_t events);
+  void serve_requests();
+  void serve_handshakes();
   Instant read_clock();
 
   UniqueFd epoll_;
-  std::vector<Entry> entries_;  // by descriptor
-  std::deque<std::pair<Key, Instant>> requests_;
-  std::deque<std::pair<Key, Duration>> handshakes_;  // each with the running time at its arrival
-  std::deque<Listener*> deferred_;
   std::function<Instant()> clock_;
+  std::vector<Entry> entries_;  // by descriptor
+  Queue requests_;
+  Queue handshakes_;
   Instant woken_;
   Instant last_reading_;
-  Duration running_time_{};
+  Instant running_time_;       // a clock that skips stalls
+  Instant handshakes_served_;  // by that clock
+  std::uint16_t turn_ = 0;
+  bool is_delivering_ = false;
 };
 
 }  // namespace seawall::proxy

@@ -12,10 +12,10 @@
 #include "config/gateway_settings.hpp"
 #include "ledger/key_account.hpp"
 #include "ledger/request.hpp"
-#include "proxy/io/client_names.hpp"
 #include "proxy/keys/credentials.hpp"
 #include "proxy/keys/digests.hpp"
 #include "proxy/keys/redirect.hpp"
+#include "proxy/tls/client_names.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -62,8 +62,8 @@ std::string host_of(const Head& request, const Sender& sender) {
 }
 
 /// The same for every step of a chain, since a 307 or 308 changes neither the method nor the body.
-std::string trace_key(const wire::Question::Keyed& keyed) {
-  const std::string request = absl::StrJoin({keyed.key(), keyed.method(), keyed.body_digest()}, "\n");
+std::string trace_key(const Keyed& keyed) {
+  const std::string request = absl::StrJoin({keyed.key, keyed.method, keyed.body_digest}, "\n");
   return "declined-redirect-" + absl::BytesToHexString(digest_of(request));
 }
 
@@ -122,45 +122,39 @@ bool KeyPolicy::has_bad_key(const Head& request) const {
          request.has_item("Connection", *name);
 }
 
-wire::Question::Keyed KeyPolicy::describe(const Head& request, const Sender& sender,
-                                          std::string body_digest) const {
+Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string body_digest) const {
   const std::string& name = *key_field(request);
-  wire::Question::Keyed keyed;
-  keyed.set_key(std::string(without_quotes(*request.find(name))));
-  keyed.set_edition(edition_);
+  Keyed keyed;
+  keyed.key = without_quotes(*request.find(name));
+  keyed.edition = edition_;
   set_accounts(keyed, request, sender);
   set_credentials(keyed, request, sender, name);
-  keyed.set_method(request.method);
-  keyed.set_host(host_of(request, sender));
-  keyed.set_target(request.target);
-  keyed.set_cookies(cookies_of(request));
-  keyed.set_body_digest(std::move(body_digest));
-  keyed.set_trace_key(trace_key(keyed));
+  keyed.method = request.method;
+  keyed.host = host_of(request, sender);
+  keyed.target = request.target;
+  keyed.cookies = cookies_of(request);
+  keyed.body_digest = std::move(body_digest);
+  keyed.trace_key = trace_key(keyed);
   static const std::string of_no_body = digest_of("");
-  keyed.set_may_seek_challenge(keyed.body_digest() == of_no_body && request.find("Authorization") == nullptr);
+  keyed.may_seek_challenge = keyed.body_digest == of_no_body && request.find("Authorization") == nullptr;
   return keyed;
 }
 
-void KeyPolicy::set_accounts(wire::Question::Keyed& keyed, const Head& request, const Sender& sender) const {
+void KeyPolicy::set_accounts(Keyed& keyed, const Head& request, const Sender& sender) const {
   static const ClientCertificate no_certificate;
   const ClientCertificate& certificate = sender.certificate ? *sender.certificate : no_certificate;
   const auto set_holder = [&](const std::string& holder) {
-    keyed.set_account(account_.of(request, holder));
+    keyed.account = account_.of(request, holder);
     if (former_service_.empty()) return;
-    keyed.set_former_service(former_service_);
-    keyed.set_former_account(former_account_.of(request, holder));
+    keyed.former_service = former_service_;
+    keyed.former_account = former_account_.of(request, holder);
   };
   if (certificate.names.empty()) return set_holder(certificate.subject);
 
   const auto share_with = [&](const std::string& holder, bool always_claims) {
-    wire::Question::Scope& present = *keyed.add_shared_scopes();
-    present.set_account(account_.of(request, holder));
-    present.set_always_claims(always_claims);
+    keyed.shared_scopes.push_back({"", account_.of(request, holder), always_claims});
     if (former_service_.empty()) return;
-    wire::Question::Scope& former = *keyed.add_shared_scopes();
-    former.set_service(former_service_);
-    former.set_account(former_account_.of(request, holder));
-    former.set_always_claims(always_claims);
+    keyed.shared_scopes.push_back({former_service_, former_account_.of(request, holder), always_claims});
   };
   // Each name is an account, so that a retry is known after a renewal has added or dropped some.
   const std::vector<std::string> each = absl::StrSplit(certificate.names, ',');
@@ -172,11 +166,11 @@ void KeyPolicy::set_accounts(wire::Question::Keyed& keyed, const Head& request, 
 }
 
 // Where nothing else says who the client is, its address must be equal too.
-void KeyPolicy::set_credentials(wire::Question::Keyed& keyed, const Head& request, const Sender& sender,
+void KeyPolicy::set_credentials(Keyed& keyed, const Head& request, const Sender& sender,
                                 std::string_view key_field) const {
-  keyed.set_credential(digest_of_fields(request, key_field, {}));
+  keyed.credential = digest_of_fields(request, key_field, {});
   for (std::string& digest : earlier_digests(request, key_field))
-    keyed.add_earlier_credentials(std::move(digest));
+    keyed.earlier_credentials.push_back(std::move(digest));
   const auto has_credential = [&](const auto& is_named) {
     return std::ranges::any_of(request.fields, [&](const Field& field) {
       return is_named(field) && holds_token(field) && (field.is(key_field) || !may_vary(field, {}));
@@ -187,20 +181,20 @@ void KeyPolicy::set_credentials(wire::Question::Keyed& keyed, const Head& reques
   const bool has_own_credential = has_credential([this](const Field& field) {
     return std::ranges::any_of(credential_fields_, [&](const std::string& name) { return field.is(name); });
   });
-  const bool has_account = !keyed.account().empty();
-  const bool had_account = former_service_.empty() ? has_account : !keyed.former_account().empty();
+  const bool has_account = !keyed.account.empty();
+  const bool had_account = former_service_.empty() ? has_account : !keyed.former_account.empty();
   const std::string_view address = as_text(sender.address.bytes());
   if (!has_own_credential && !has_account && !had_account) {
-    keyed.mutable_credential()->append(address);
-    for (std::string& earlier : *keyed.mutable_earlier_credentials()) earlier.append(address);
+    keyed.credential.append(address);
+    for (std::string& earlier : keyed.earlier_credentials) earlier.append(address);
     return;
   }
   // Only the settings make this client known, and another try may meet a gateway that has others.
-  for (int i = keyed.earlier_credentials_size() - 1; i >= 0; --i)
-    keyed.add_earlier_credentials(std::string(keyed.earlier_credentials(i)).append(address));
-  std::string other = std::string(keyed.credential()).append(address);
-  if (!has_own_credential && has_account != had_account) keyed.mutable_credential()->swap(other);
-  keyed.add_earlier_credentials(std::move(other));
+  for (size_t i = keyed.earlier_credentials.size(); i-- > 0;)
+    keyed.earlier_credentials.push_back(std::string(keyed.earlier_credentials[i]).append(address));
+  std::string other = std::string(keyed.credential).append(address);
+  if (!has_own_credential && has_account != had_account) keyed.credential.swap(other);
+  keyed.earlier_credentials.push_back(std::move(other));
 }
 
 // The first attempt may be from before any of the service's own varying fields were listed.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "proxy/http/request.hpp"
+#include "proxy/keys/keyed.hpp"
 #include "proxy/worker.pb.h"
 
 namespace seawall::proxy {
@@ -20,8 +21,7 @@ class KeyPolicy {
   [[nodiscard]] bool has_bad_key(const Head& request) const;
   [[nodiscard]] bool has_key(const Head& request) const { return key_field(request) != nullptr; }
   /// For a head that has a key, as the application will get it.
-  [[nodiscard]] wire::Question::Keyed describe(const Head& request, const Sender& sender,
-                                               std::string body_digest) const;
+  [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest) const;
   /// Whether the application says by this answer that it did not carry the request out.
   [[nodiscard]] bool declines(const Head& answer) const;
 
@@ -38,9 +38,9 @@ class KeyPolicy {
 
   /// The first of the key fields that the request has, or null if it does not concern the ledger.
   [[nodiscard]] const std::string* key_field(const Head& request) const;
-  void set_accounts(wire::Question::Keyed& keyed, const Head& request, const Sender& sender) const;
+  void set_accounts(Keyed& keyed, const Head& request, const Sender& sender) const;
   /// After set_accounts().
-  void set_credentials(wire::Question::Keyed& keyed, const Head& request, const Sender& sender,
+  void set_credentials(Keyed& keyed, const Head& request, const Sender& sender,
                        std::string_view key_field) const;
   [[nodiscard]] std::vector<std::string> earlier_digests(const Head& request,
                                                          std::string_view key_field) const;

@@ -21,6 +21,7 @@ class Abandoned {
   void watch(Stream& stream, OnEnd on_end);
   /// Call it a few times a second.
   void sweep();
+  [[nodiscard]] bool empty() const { return watches_.empty(); }
 
  private:
   struct Watch {

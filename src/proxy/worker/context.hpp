@@ -1,4 +1,4 @@
-// What the connections of one worker share.
+// What the connections of one shard share.
 #pragma once
 
 #include <memory>
@@ -12,13 +12,14 @@
 #include "proxy/io/alarm.hpp"
 #include "proxy/keys/policy.hpp"
 #include "proxy/outcomes.hpp"
+#include "proxy/request/access_log.hpp"
+#include "proxy/upstream/pool.hpp"
 #include "proxy/worker/abandoned.hpp"
-#include "proxy/worker/access_log.hpp"
 #include "proxy/worker/held_bytes.hpp"
-#include "proxy/worker/pool.hpp"
 #include "proxy/worker/socket_memory.hpp"
 #include "proxy/worker/spent_ports.hpp"
-#include "proxy/worker/uplink.hpp"
+#include "proxy/worker/ticket.hpp"
+#include "proxy/worker/virtual_hosts.hpp"
 
 namespace seawall::proxy {
 
@@ -30,6 +31,13 @@ struct Service {
   Hider& hider;  ///< The same for every version.
   Pool pool;
   KeyPolicy keys;
+  const VirtualHosts* virtual_hosts = nullptr;  ///< Null if every name at its endpoint is its own.
+  std::optional<wire::Passthrough> passthrough;
+
+  /// Whether a request that has been prepared for an application is for this service.
+  [[nodiscard]] bool is_named_by(const Head& request) const {
+    return virtual_hosts == nullptr || virtual_hosts->leads_to(authority_of(request), *this);
+  }
 };
 
 /// Both throw InputError for unusable keys or certificates, and return nothing for plain HTTP.
@@ -40,9 +48,9 @@ std::optional<TlsContext> application_tls(const wire::Service& service);
 IpAddress source_of(const IpAddress& client);
 
 struct Context {
-  Poller poller;
+  Admitter& admitter;
+  Poller poller{};
   Alarms alarms;
-  Uplink uplink;
   Abandoned abandoned;
   SpentPorts spent_ports;
   detour::Pipes pipes{secret_number()};
@@ -51,10 +59,11 @@ struct Context {
   wire::Conditions conditions;
   Duration idle_timeout{};
   Duration application_timeout{};
+  Usage usage;
   BodyMemory bodies;
-  SocketMemory sockets;
+  SocketMemory sockets{};
   absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source.
-  FarRanges far_ranges;
+  FarRanges far_ranges{usage};
 };
 
 }  // namespace seawall::proxy

@@ -1,4 +1,4 @@
-// Counts the window of an answer's decoder among the bytes that a worker holds. In br and zstd it takes
+// Counts the window of an answer's decoder among the bytes that a gateway holds. In br and zstd it takes
 // megabytes, for as long as the answer lasts.
 #pragma once
 
@@ -16,7 +16,7 @@ class DecoderMemory {
 
   /// Whether applications should be asked for codings with small windows only, for this client.
   static bool is_short(Context& context, const IpAddress& client) {
-    return !HeldBytes(context, client).grow_to(kSmallBytes, HeldBytes::Need::can_do_without);
+    return !HeldBytes(context, client).would_fit(kSmallBytes, HeldBytes::Need::can_do_without);
   }
 
   /// Whether a stream with this head has room to grow. It is better refused now than cut later.
@@ -38,7 +38,7 @@ class DecoderMemory {
     const Instant deadline = Clock::now() + context_.application_timeout;
     while (archive_bytes > kSmallBytes && !has_last_room_ && !is_free(kRoomForRequests + kLastRoom)) {
       if (Clock::now() >= deadline) co_return false;
-      has_last_room_ = !std::exchange(context_.bodies.is_last_room_taken, true);
+      has_last_room_ = context_.usage.try_take(Usage::kLastRoom, 1);
       if (!has_last_room_) co_await fiber.wait(Clock::now());  // until the next sweep
     }
     co_return is_free(kRoomForRequests);
@@ -53,9 +53,9 @@ class DecoderMemory {
   /// The strongest preset of xz has a dictionary of 64 MiB.
   static constexpr size_t kLastRoom = size_t{72} << 20;
 
-  bool is_free(size_t bytes) { return HeldBytes(context_).grow_to(bytes); }
+  bool is_free(size_t bytes) { return HeldBytes(context_).would_fit(bytes); }
   void leave_last_room() {
-    if (std::exchange(has_last_room_, false)) context_.bodies.is_last_room_taken = false;
+    if (std::exchange(has_last_room_, false)) context_.usage.add(Usage::kLastRoom, -1);
   }
 
   Context& context_;

@@ -1,11 +1,11 @@
 #include "proxy/worker/detour.hpp"
 
-#include "proxy/worker/websocket.hpp"
+#include "proxy/request/websocket.hpp"
 
 namespace seawall::proxy {
 namespace {
 
-detour::wire::Opening opening_for(const Service& service, const wire::Ruling::Detour& ruling,
+detour::wire::Opening opening_for(const Service& service, const Verdict::Detour& route,
                                   const Sender& sender) {
   detour::wire::Opening opening;
   opening.set_service(service.name);
@@ -20,19 +20,19 @@ detour::wire::Opening opening_for(const Service& service, const wire::Ruling::De
   for (const IpAddress& address : service.hider.hidden()) {
     if (!is_loopback(address)) opening.add_hidden_addresses(std::string(as_text(address.bytes())));
   }
-  *opening.mutable_passage() = ruling.passage();
+  *opening.mutable_passage() = route.passage;
   return opening;
 }
 
 }  // namespace
 
-Detour::Detour(Context& context, const Service& service, Fiber& fiber, const wire::Ruling::Detour& ruling,
+Detour::Detour(Context& context, const Service& service, Fiber& fiber, const Verdict::Detour& route,
                const Sender& sender, IncomingRequest& request, Reply& reply)
     : context_(context),
       fiber_(fiber),
       request_(request),
       reply_(reply),
-      host_(context.poller, context.pipes.open(ruling.gateway(), opening_for(service, ruling, sender))),
+      host_(context.poller, context.pipes.open(route.host, opening_for(service, route, sender))),
       call_(context, fiber, host_, request) {
   host_.attach(&fiber);
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
@@ -47,9 +47,9 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
     const Hider done_by_host;
     const Viewer viewer{.request = request_.head()};
     DecoderMemory unused(context_, request_.address());
-    reply_.begin_tunnel(parser.head());
-    reply_.end_with(co_await carry_websocket(context_, fiber_, request_.client(), reply_, host_, done_by_host,
-                                             viewer, unused));
+    Stream& client = reply_.begin_tunnel(parser.head());
+    reply_.end_with(
+        co_await carry_websocket(context_, fiber_, client, reply_, host_, done_by_host, viewer, unused));
     co_return std::nullopt;
   }
   parser.head().remove_hop_by_hop();
@@ -90,7 +90,7 @@ Task<std::optional<Trouble>> Detour::pass_in_parts() {
       co_return Trouble{std::nullopt, *broken};
     if (parser.done()) co_return std::nullopt;
     if (co_await call_.read_more(Fiber::kNever, patience, true) != Io::done)
-      co_return Trouble{std::nullopt, request_.client().was_reset() ? Ending::broken : Ending::answer_cut};
+      co_return Trouble{std::nullopt, request_.is_abandoned() ? Ending::broken : Ending::answer_cut};
   }
 }
 

@@ -3,14 +3,14 @@
 #pragma once
 
 #include "proxy/http/request.hpp"
-#include "proxy/worker/call.hpp"
-#include "proxy/worker/reply.hpp"
+#include "proxy/request/reply.hpp"
+#include "proxy/upstream/call.hpp"
 
 namespace seawall::proxy {
 
 class Detour {
  public:
-  Detour(Context& context, const Service& service, Fiber& fiber, const wire::Ruling::Detour& ruling,
+  Detour(Context& context, const Service& service, Fiber& fiber, const Verdict::Detour& route,
          const Sender& sender, IncomingRequest& request, Reply& reply);
   Detour(const Detour&) = delete;
   Detour& operator=(const Detour&) = delete;

@@ -1,6 +1,7 @@
 #include "proxy/worker/guest.hpp"
 
-#include "proxy/worker/exchange.hpp"
+#include "proxy/h1/reply.hpp"
+#include "proxy/request/exchange.hpp"
 
 namespace seawall::proxy {
 
@@ -29,8 +30,10 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
     if (!service->hider.hides(address)) sender.hidden_at_home.push_back(address);
   }
   std::unique_ptr<Lookahead> no_lookahead;
-  Exchange exchange(context, service, fiber_, home_, std::move(sender), {.passage = &opening.passage()},
-                    no_lookahead);
+  H1Request request(context, fiber_, home_, sender.address, no_lookahead);
+  H1Reply reply(context, request, home_);
+  Exchange exchange(context, service, fiber_, request, reply, std::move(sender),
+                    {.passage = &opening.passage()});
   exchange_ = &exchange;
   const Next next = co_await exchange.run();
   exchange_ = nullptr;

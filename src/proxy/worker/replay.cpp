@@ -22,7 +22,7 @@ class Replay {
         hider_(hider),
         viewer_(viewer),
         fiber_(fiber),
-        client_(request.client()),
+        client_(request.stream()),
         reply_(reply),
         answer_(std::move(answer)),
         stored_bytes_(stored_bytes),
@@ -75,7 +75,7 @@ class Replay {
     co_return is_short_of_memory_ ? Step::failed : step;
   }
 
-  /// Beside the masker's bytes there are the ruling, the answer that was read from it, and what is being
+  /// Beside the masker's bytes there are the verdict, the answer that was read from it, and what is being
   /// sent.
   bool hold(size_t being_sent) { return held_.grow_to(2 * stored_bytes_ + body_->held_bytes() + being_sent); }
 

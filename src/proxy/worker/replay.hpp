@@ -3,7 +3,8 @@
 #pragma once
 
 #include "proxy/http/request.hpp"
-#include "proxy/worker/reply.hpp"
+#include "proxy/request/incoming_request.hpp"
+#include "proxy/request/reply.hpp"
 
 namespace seawall::proxy {
 

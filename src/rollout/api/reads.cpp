@@ -201,8 +201,8 @@ void add_provenance(Json& rule, const Leader& leader, const node::Node& node) {
   if (const stored::Receipt* receipt = leader.editor().history().find(since))
     rule["write"] = describe_receipt(*receipt);
   rule["missing_at"] = Json::array();
-  for (const config::Site& site : node.config().sites) {
-    if (leader.progress().nodes().at(site.id).holds < since) rule["missing_at"].push_back(site.name);
+  for (const config::Machine* machine : node.config().machines()) {
+    if (leader.progress().nodes().at(machine->id).holds < since) rule["missing_at"].push_back(machine->name);
   }
 }
 

@@ -14,38 +14,60 @@ using http::Response;
 constexpr int kConflict = 409;
 constexpr int kUnavailable = 503;
 
-Json describe_site(const Helm& helm, SiteIndex site, const Levers& orders, Instant now) {
-  const State& state = helm.state();
+Json describe_filter(const Upstream& upstream, LinkIndex link) {
+  const UpstreamFilter& filter = upstream.filters[link];
+  return {{"drops_junk", filter.drop_junk},
+          {"known_clients", filter.known_clients.size()},
+          {"rest_gbps", filter.rest_bps ? Json(*filter.rest_bps / 1e9) : Json()},
+          {"enforcement", to_string(upstream.enforcement[link])}};
+}
+
+Json describe_site(const Scheduler& scheduler, SiteIndex site, const ExportActions& orders, Instant now) {
+  const State& state = scheduler.state();
   Json links = Json::array();
-  for (const LinkIndex link : helm.layout().sites[site].links) {
-    links.push_back({{"neighbour", helm.layout().links[link].name},
+  for (const LinkIndex link : scheduler.layout().sites[site].links) {
+    links.push_back({{"neighbour", scheduler.layout().links[link].name},
                      {"lever", to_string(orders[link])},
-                     {"posture", to_string(state.posture[link])},
+                     {"posture", to_string(state.baseline[link])},
                      {"pinned", state.pins[link].has_value()},
-                     {"up", helm.is_usable(link, now)},
+                     {"up", scheduler.is_usable(link, now)},
                      {"flap_penalty", std::round(state.history.penalties[link].at(now).cisco)},
                      {"junos_flap_penalty", std::round(state.history.penalties[link].at(now).junos)}});
+    if (scheduler.layout().links[link].filter_rules > 0)
+      links.back()["flowspec"] = describe_filter(state.upstream, link);
   }
-  return {{"name", helm.layout().sites[site].name},
+  return {{"name", scheduler.layout().sites[site].name},
           {"drained", static_cast<bool>(state.drained[site])},
           {"links", links}};
 }
 
-Json describe(const Helm& helm, Instant now) {
-  const State& state = helm.state();
-  const Forecast measured = helm.measured();
-  const Levers orders = state.orders(helm.layout());
+Json describe_machines(const SiteMachines& machines, const MachineNames& drained, Instant now) {
+  Json described = Json::array();
+  for (size_t index = 0; const config::Machine& machine : machines.site().machines) {
+    described.push_back({{"name", machine.name},
+                         {"up", machines.is_up(index++, now)},
+                         {"drained", drained.contains(machine.name)}});
+  }
+  return described;
+}
+
+Json describe(Leader& leader, Instant now) {
+  const Scheduler& scheduler = leader.scheduler();
+  const State& state = scheduler.state();
+  const Forecast measured = scheduler.measured();
+  const ExportActions orders = state.orders(scheduler.layout());
   const bool attacked = state.overloaded_at && now - *state.overloaded_at < state.hold_down;
-  Json described{{"mode", to_string(helm.mode())},
+  Json described{{"mode", to_string(scheduler.mode())},
                  {"phase", attacked                       ? "attack"
                            : state.shaping_tries_left > 0 ? "shaping"
                                                           : "calm"},
                  {"missed_share", measured.missed_share},
                  {"client_networks", state.clients.networks.size()},
                  {"decisions", Json::array()}};
-  for (size_t site = 0; site < helm.layout().sites.size(); ++site) {
-    described["sites"].emplace_back(describe_site(helm, site, orders, now))["utilisation"] =
-        measured.utilisation[site];
+  for (size_t site = 0; site < scheduler.layout().sites.size(); ++site) {
+    Json& entry = described["sites"].emplace_back(describe_site(scheduler, site, orders, now));
+    entry["utilisation"] = measured.utilisation[site];
+    entry["machines"] = describe_machines(leader.sites()[site], leader.drained_machines(), now);
   }
   for (const Decision& decision : state.decisions) described["decisions"].push_back(describe(decision, now));
   return described;
@@ -56,11 +78,72 @@ SiteIndex site_named(const std::string& name, const Layout& layout) {
   throw InputError("the mesh has no site called \"{}\"", name);
 }
 
-std::vector<SiteIndex> sites_of(const Json& body, const Layout& layout) {
+/// Takes "MACHINE" or "SITE/MACHINE".
+std::optional<std::string> find_machine(const std::string& name, const Leader& leader) {
+  for (const SiteMachines& machines : leader.sites()) {
+    for (const config::Machine& machine : machines.site().machines) {
+      if (name == machine.name || name == machine.site + "/" + machine.name) return machine.name;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string machine_named(const std::string& name, const Leader& leader) {
+  if (auto machine = find_machine(name, leader)) return std::move(*machine);
+  throw InputError("the mesh has no site called \"{}\", and no such machine", name);
+}
+
+/// What a call to drain or undrain asks for.
+struct DrainRequest {
+  DrainRequest(bool drained, const Json& body, Leader& leader) : machines(leader.drained_machines()) {
+    for (const std::string& name : body.at("sites").get<std::vector<std::string>>()) {
+      if (const auto site = leader.scheduler().layout().find_site(name)) {
+        sites.push_back(*site);
+        continue;
+      }
+      const std::string machine = machine_named(name, leader);
+      named_machines.insert(machine);
+      machines.erase(machine);
+      if (drained) machines.insert(machine);
+    }
+  }
+
   std::vector<SiteIndex> sites;
-  for (const std::string& name : body.at("sites").get<std::vector<std::string>>())
-    sites.push_back(site_named(name, layout));
-  return sites;
+  MachineNames named_machines;
+  MachineNames machines;  ///< All that are to be drained afterwards.
+};
+
+/// Throws InputError.
+void check_machines_may_drain(const MachineNames& drained, const Leader& leader) {
+  for (const SiteMachines& site : leader.sites()) {
+    if (const auto objection = site.objection(leader.drained_machines(), drained, Clock::now()))
+      throw InputError("{}", *objection);
+  }
+}
+
+Json export_with_machines(Leader& leader) {
+  Json plan = export_plan(leader.scheduler().state(), leader.scheduler().layout(), Clock::now());
+  for (const std::string& name : leader.drained_machines()) {
+    if (find_machine(name, leader)) plan[kDrainedMachinesKey].push_back(name);
+  }
+  return plan;
+}
+
+void import_with_machines(Leader& leader, const Json& plan) {
+  State imported = read_exported_plan(plan, leader.scheduler().layout(), Clock::now());
+  MachineNames added;
+  for (const std::string& name : plan.value(kDrainedMachinesKey, MachineNames())) {
+    const bool was_exported = std::ranges::any_of(
+        imported.stamps, [&](const auto& site) { return site.second.contains(drain_of(name)); });
+    if (was_exported && !find_machine(name, leader)) continue;  // It has since been retired.
+    const std::string machine = machine_named(name, leader);
+    if (!leader.drained_machines().contains(machine)) added.insert(machine);
+  }
+  MachineNames drained = leader.drained_machines();
+  drained.insert(added.begin(), added.end());
+  check_machines_may_drain(drained, leader);
+  leader.import(std::move(imported), Clock::now());
+  leader.drain_machines(added, true);
 }
 
 /// A site's name stands for all its links.
@@ -80,15 +163,17 @@ std::vector<LinkIndex> links_of(const Json& body, const Layout& layout) {
   return links;
 }
 
-std::vector<Pull> pulls_to_drain(const Helm& helm, const std::vector<SiteIndex>& sites, bool drained) {
-  std::vector<Pull> pulls;
+std::vector<LinkAction> actions_to_drain(const Scheduler& scheduler, const std::vector<SiteIndex>& sites,
+                                         bool drained) {
+  std::vector<LinkAction> changes;
   for (const SiteIndex site : sites) {
-    for (const LinkIndex link : helm.layout().sites[site].links) {
-      const Lever ordered = helm.state().pins[link].value_or(helm.state().plan[link]);
-      pulls.emplace_back(link, drained || !helm.is_usable(link, Clock::now()) ? Lever::withdraw : ordered);
+    for (const LinkIndex link : scheduler.layout().sites[site].links) {
+      const ExportAction ordered = scheduler.state().pins[link].value_or(scheduler.state().plan[link]);
+      changes.emplace_back(
+          link, drained || !scheduler.is_usable(link, Clock::now()) ? ExportAction::withdraw : ordered);
     }
   }
-  return pulls;
+  return changes;
 }
 
 /// Why the drain should not go ahead, if there is a reason.
@@ -106,29 +191,29 @@ std::optional<std::string> objection_to(const Prospect& forecast, const Layout& 
 }
 
 /// A withdrawn link may always return, since it has no route to lose.
-void refuse_damping(const Helm& helm, const Levers& orders, Instant now) {
-  const Levers present = helm.state().orders(helm.layout());
+void refuse_damping(const Scheduler& scheduler, const ExportActions& orders, Instant now) {
+  const ExportActions present = scheduler.state().orders(scheduler.layout());
   for (size_t link = 0; link < orders.size(); ++link) {
-    if (present[link] == Lever::withdraw || !helm.is_usable(link, now)) continue;
-    if (!helm.state().history.penalties[link].affords(present[link], orders[link], now)) {
+    if (present[link] == ExportAction::withdraw || !scheduler.is_usable(link, now)) continue;
+    if (!scheduler.state().history.penalties[link].affords(present[link], orders[link], now)) {
       throw InputError("{} has changed so often that its neighbour may damp the route: wait, or force it",
-                       helm.layout().link_name(link));
+                       scheduler.layout().link_name(link));
     }
   }
 }
 
-/// Without a lever, unpins.
-void pin(Helm& helm, const Json& body, std::optional<Lever> lever) {
-  const std::vector<LinkIndex> links = links_of(body, helm.layout());
+/// Without an action, unpins.
+void pin(Scheduler& scheduler, const Json& body, std::optional<ExportAction> action) {
+  const std::vector<LinkIndex> links = links_of(body, scheduler.layout());
   const bool force = body.value("force", false);
   const Instant now = Clock::now();
   if (!force) {
-    // The helm's graver refusal comes first, or forcing the pin would pass it unseen.
-    Helm trial = helm;
-    trial.pin(links, lever, false, now);
-    refuse_damping(helm, trial.state().orders(helm.layout()), now);
+    // The scheduler's graver refusal comes first, or forcing the pin would pass it unseen.
+    Scheduler trial = scheduler;
+    trial.pin(links, action, false, now);
+    refuse_damping(scheduler, trial.state().orders(scheduler.layout()), now);
   }
-  helm.pin(links, lever, force, now);
+  scheduler.pin(links, action, force, now);
 }
 
 class Api {
@@ -139,12 +224,12 @@ class Api {
   /// Null, having answered, unless this controller leads and has heard from the sites.
   [[nodiscard]] Leader* leader_or_refuse(const http::Respond& respond) const {
     Leader* leader = find_leader_();
-    if (leader != nullptr && leader->helm().is_informed()) return leader;
+    if (leader != nullptr && leader->scheduler().is_informed()) return leader;
     respond(Response::error(kUnavailable, "steering is changing hands; try again"));
     return nullptr;
   }
 
-  void add_read(const std::string& path, std::function<Json(const Helm&)> read,
+  void add_read(const std::string& path, std::function<Json(Leader&)> read,
                 RefuseExport refuse = nullptr) const {
     services_.node.api().add("GET", path,
                              [api = *this, read = std::move(read), refuse = std::move(refuse)](
@@ -152,7 +237,7 @@ class Api {
                                Leader* leader = api.leader_or_refuse(respond);
                                if (leader == nullptr) return;
                                auto refusal = refuse ? refuse(leader->imported()) : std::nullopt;
-                               respond(refusal ? std::move(*refusal) : Response::json(read(leader->helm())));
+                               respond(refusal ? std::move(*refusal) : Response::json(read(*leader)));
                              });
   }
 
@@ -173,23 +258,24 @@ class Api {
     Leader* leader = leader_or_refuse(respond);
     if (leader == nullptr) return;
     const Json body = request.json();
-    const Helm& helm = leader->helm();
-    const std::vector<SiteIndex> sites = sites_of(body, helm.layout());
+    const Scheduler& scheduler = leader->scheduler();
+    const std::vector<SiteIndex> sites = DrainRequest(drained, body, *leader).sites;
     spdlog::info("steering: {} {} by {}", request.path, body.at("sites").dump(), request.user);
-    if (body.value("force", false)) return finish_drain(drained, body, respond);
-    const Situation situation = helm.situation(Goal::relieve, Clock::now());
+    if (body.value("force", false) || sites.empty()) return finish_drain(drained, body, respond);
+    const Situation situation = scheduler.situation(Goal::relieve, Clock::now());
     services_.planners.run(
-        [situation, pulls = pulls_to_drain(helm, sites, drained), replan = helm.mode() == Mode::automatic] {
-          return objection_to(look_ahead(situation, pulls, replan), *situation.layout);
+        [situation, changes = actions_to_drain(scheduler, sites, drained),
+         replan = scheduler.mode() == Mode::automatic] {
+          return objection_to(look_ahead(situation, changes, replan), *situation.layout);
         },
         [api = *this, body, respond, drained,
-         others = helm.state().drained](const Outcome<std::optional<std::string>>& objection) {
+         others = scheduler.state().drained](const Outcome<std::optional<std::string>>& objection) {
           if (!objection.value) return respond(Response::error(500, objection.error));
           if (*objection.value) return respond(Response::error(kConflict, **objection.value));
           // Two drains that each fit may not fit together.
           Leader* present = api.leader_or_refuse(respond);
           if (present == nullptr) return;
-          if (present->helm().state().drained != others)
+          if (present->scheduler().state().drained != others)
             return respond(Response::error(kUnavailable, "another drain came first; try again"));
           api.finish_drain(drained, body, respond);
         });
@@ -199,8 +285,11 @@ class Api {
   void finish_drain(bool drained, const Json& body, const http::Respond& respond) const {
     Leader& leader = *find_leader_();
     try {
-      leader.helm().drain(sites_of(body, leader.helm().layout()), drained, body.value("force", false),
-                          Clock::now());
+      DrainRequest wanted(drained, body, leader);
+      const bool force = body.value("force", false);
+      if (!force) check_machines_may_drain(wanted.machines, leader);
+      leader.scheduler().drain(wanted.sites, drained, force, Clock::now());
+      leader.drain_machines(wanted.named_machines, drained);
     } catch (const InputError& error) {
       return respond(Response::error(kConflict, error.what()));
     }
@@ -208,11 +297,10 @@ class Api {
   }
 
   static void commit(Leader& leader, http::Respond respond) {
-    leader.commit(
-        [respond = std::move(respond), described = describe(leader.helm(), Clock::now())](bool stored) {
-          respond(stored ? Response::json(described)
-                         : Response::error(kUnavailable, "the leader changed; try again"));
-        });
+    leader.commit([respond = std::move(respond), described = describe(leader, Clock::now())](bool stored) {
+      respond(stored ? Response::json(described)
+                     : Response::error(kUnavailable, "the leader changed; try again"));
+    });
   }
 
   Services& services_;
@@ -223,22 +311,18 @@ class Api {
 
 void add_routes(Services& services, std::function<Leader*()> find_leader) {
   const Api api(services, std::move(find_leader));
-  api.add_read("/v1/steering", [](const Helm& helm) { return describe(helm, Clock::now()); });
-  api.add_read(
-      "/v1/steering/plan",
-      [](const Helm& helm) { return export_plan(helm.state(), helm.layout(), Clock::now()); },
-      services.refuse_export);
-  api.add_command("/v1/steering/plan",
-                  [](Leader& leader, const Json& body) { leader.import(body, Clock::now()); });
+  api.add_read("/v1/steering", [](Leader& leader) { return describe(leader, Clock::now()); });
+  api.add_read("/v1/steering/plan", export_with_machines, services.refuse_export);
+  api.add_command("/v1/steering/plan", import_with_machines);
   api.add_command("/v1/steering/mode", [](Leader& leader, const Json& body) {
-    leader.helm().set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
+    leader.scheduler().set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
   });
   api.add_command("/v1/steering/pin", [](Leader& leader, const Json& body) {
-    pin(leader.helm(), body, parse_lever(body.at("lever").get<std::string>()));
+    pin(leader.scheduler(), body, parse_action(body.at("lever").get<std::string>()));
   });
   api.add_command("/v1/steering/unpin",
-                  [](Leader& leader, const Json& body) { pin(leader.helm(), body, std::nullopt); });
-  api.add_command("/v1/steering/reshape", [](Leader& leader, const Json&) { leader.helm().reshape(); });
+                  [](Leader& leader, const Json& body) { pin(leader.scheduler(), body, std::nullopt); });
+  api.add_command("/v1/steering/reshape", [](Leader& leader, const Json&) { leader.scheduler().reshape(); });
   services.node.api().add("POST", "/v1/steering/drain", std::bind_front(&Api::drain, api, true));
   services.node.api().add("POST", "/v1/steering/undrain", std::bind_front(&Api::drain, api, false));
 }

@@ -88,7 +88,7 @@ void ControllerEnd::take_over() {
 void ControllerEnd::on_report(const mesh::Peer& from, ByteView payload) {
   if (!leader_ || from.role != config::Role::site) return;
   const auto report = mesh::decode<wire::Report>(payload);
-  if (report && report->format() == kWireFormat) leader_->on_report(from.id, *report, Clock::now());
+  if (report) leader_->on_report(from.id, *report, Clock::now());
 }
 
 void ControllerEnd::tick(Instant now) {
@@ -99,30 +99,35 @@ void ControllerEnd::tick(Instant now) {
 void ControllerEnd::publish() {
   services_.node.add_needs([this] {
     if (!leader_) return std::vector<std::string>{};
-    return leader_->helm().stale_sites(leader_->helm().state().drained, Clock::now());
+    return leader_->scheduler().stale_sites(leader_->scheduler().state().drained, Clock::now());
   });
   services_.node.add_status("steering", [this] {
     http::Json status{{"map_networks", services_.atlas->graph.size()},
                       {"map_prefixes", services_.atlas->prefixes.size()}};
     if (!atlas_error_.empty()) status["map_error"] = atlas_error_;
-    if (leader_) status["mode"] = to_string(leader_->helm().mode());
+    if (!leader_) return status;
+    status["mode"] = to_string(leader_->scheduler().mode());
+    status["missed_share"] = leader_->scheduler().measured().missed_share;
     return status;
   });
   services_.node.add_metrics([this](node::Metrics& metrics) {
     metrics.gauge("steering_map_error", "Whether a configured map file could not be read.",
                   atlas_error_.empty() ? 0 : 1);
     if (!leader_) return;
-    const Helm& helm = leader_->helm();
-    const Forecast now = helm.measured();
-    const Levers orders = helm.state().orders(helm.layout());
+    const Scheduler& scheduler = leader_->scheduler();
+    const Forecast now = scheduler.measured();
+    const ExportActions orders = scheduler.state().orders(scheduler.layout());
     metrics.gauge("steering_missed_share", "Clean requests estimated to be late because of full sites.",
                   now.missed_share);
-    for (size_t site = 0; site < helm.layout().sites.size(); ++site) {
-      const Layout::Site& about = helm.layout().sites[site];
-      const auto withdrawn =
-          std::ranges::count(about.links, Lever::withdraw, [&](LinkIndex link) { return orders[link]; });
+    for (size_t site = 0; site < scheduler.layout().sites.size(); ++site) {
+      const Layout::Site& about = scheduler.layout().sites[site];
+      const auto withdrawn = std::ranges::count(about.links, ExportAction::withdraw,
+                                                [&](LinkIndex link) { return orders[link]; });
       metrics.gauge("site_utilisation", "Offered load over capacity, at the tightest limit.",
                     now.utilisation[site], {{"site", about.name}});
+      metrics.gauge("site_machines_in_service", "Machines that are up and not drained.",
+                    leader_->sites()[site].in_service(leader_->drained_machines(), Clock::now()),
+                    {{"site", about.name}});
       metrics.gauge("site_withdrawn_links", "Neighbours that the site is told to withdraw from.",
                     static_cast<double>(withdrawn), {{"site", about.name}});
     }

@@ -9,6 +9,9 @@ class ControllerEnd {
  public:
   ControllerEnd(node::Node& node, store::Store& store, RefuseExport refuse_export);
 
+  /// Null unless this controller leads.
+  [[nodiscard]] const Scheduler* scheduler() const { return leader_ ? &leader_->scheduler() : nullptr; }
+
  private:
   void reload_atlas();
   void on_leadership(std::optional<store::Term> term);

@@ -28,8 +28,12 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
     if (named == limits.links.end()) continue;
     const double bits_per_s = plausible(reported.bits_per_s(), kMaxOverload * limits.capacity_bps);
     read.loads[named - limits.links.begin()] = {
-        bits_per_s, plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps),
-        reported.clipped(), plausible(reported.clean_bits_per_s(), bits_per_s)};
+        bits_per_s,
+        plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps),
+        reported.clipped(),
+        plausible(reported.junk_bits_per_s(), bits_per_s),
+        plausible(reported.junk_packets_per_s(), kMaxOverload * limits.capacity_pps),
+        plausible(reported.clean_bits_per_s(), bits_per_s)};
     read.usable[named - limits.links.begin()] = reported.usable();
     for (const std::string& client : reported.clients()) {
       if (read.arrivals.size() < kMaxClients)
@@ -40,11 +44,18 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
   return read;
 }
 
-SiteOverrides read_overrides(const wire::Orders& orders) {
-  SiteOverrides read{.drained = orders.drained() && orders.awaited_gateway().empty(),
-                     .stamps = stamps_of(orders)};
-  for (const auto& [neighbour, lever] : orders.pins()) {
-    if (lever < kLeverCount) read.pins[neighbour] = static_cast<Lever>(lever);
+SiteOverrides read_overrides(const wire::Orders& orders, const config::Site& site) {
+  SiteOverrides read{
+      .drained = orders.drained() && orders.awaited_gateway().empty(),
+      .stamps = stamps_of(orders),
+      .drained_machines = {orders.drained_machines().begin(), orders.drained_machines().end()}};
+  // A site speaks only for its own machines.
+  std::erase_if(read.stamps, [&](const auto& entry) {
+    return entry.first.starts_with(kMachineMark) &&
+           std::ranges::count(site.machines, entry.first.substr(1), &config::Machine::name) == 0;
+  });
+  for (const auto& [neighbour, action] : orders.pins()) {
+    if (action < kActionCount) read.pins[neighbour] = static_cast<ExportAction>(action);
   }
   return read;
 }
@@ -60,20 +71,35 @@ std::string lacking_gateway(const wire::Report& report, node::Node& node) {
   return {};
 }
 
-bool is_told_to_drain(const Helm& helm, SiteIndex site) {
-  return helm.state().drained[site] || helm.is_held_back(site);
+bool is_told_to_drain(const Scheduler& scheduler, SiteIndex site) {
+  return scheduler.state().drained[site] || scheduler.is_held_back(site);
 }
 
-std::string awaited_gateway(const Helm& helm, SiteIndex site) {
-  return helm.is_held_back(site) && !helm.state().drained[site]
-             ? helm.state().held_back.at(helm.layout().sites[site].name)
+std::string awaited_gateway(const Scheduler& scheduler, SiteIndex site) {
+  return scheduler.is_held_back(site) && !scheduler.state().drained[site]
+             ? scheduler.state().held_back.at(scheduler.layout().sites[site].name)
              : "";
 }
 
-bool is_outdated(const wire::Orders& orders, const Helm& helm, SiteIndex site) {
-  return orders.drained() != is_told_to_drain(helm, site) ||
-         orders.awaited_gateway() != awaited_gateway(helm, site) || stamps_of(orders) != helm.stamps(site) ||
-         !std::ranges::equal(orders.common_gateways(), helm.state().common_gateways);
+bool is_outdated(const wire::Orders& orders, const Scheduler& scheduler, SiteIndex site) {
+  return orders.drained() != is_told_to_drain(scheduler, site) ||
+         orders.awaited_gateway() != awaited_gateway(scheduler, site) ||
+         stamps_of(orders) != scheduler.stamps(site) ||
+         !std::ranges::equal(orders.common_gateways(), scheduler.state().common_gateways);
+}
+
+/// Any change does, but for the capacity that comes and goes with a machine.
+bool calls_for_reshaping(Layout old, const std::vector<SiteMachines>& old_sites, const Layout& layout,
+                         const config::MeshConfig& config) {
+  if (old.sites.size() != layout.sites.size() || old.links.size() != layout.links.size()) return true;
+  for (size_t site = 0; site < old.sites.size(); ++site) {
+    if (old_sites[site].site().machines.size() == config.sites[site].machines.size()) continue;
+    old.sites[site].capacity_bps = layout.sites[site].capacity_bps;
+    old.sites[site].capacity_pps = layout.sites[site].capacity_pps;
+    for (const LinkIndex link : old.sites[site].links)
+      old.links[link].capacity_bps = layout.links[link].capacity_bps;
+  }
+  return old != layout;
 }
 
 }  // namespace
@@ -82,21 +108,22 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
     : services_(services),
       term_(term),
       founded_ms_(services.store.epoch().founded_ms),
-      layout_(std::make_shared<Layout>(services.node.config().sites)),
+      layout_(std::make_shared<Layout>(services.node.config())),
       planning_(std::in_place) {
   const Instant now = Clock::now();
-  helm_.emplace(layout_, services.atlas, services.node.config().steering,
-                stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now,
-                term_.value);
+  scheduler_.emplace(layout_, services.atlas, services.node.config().steering,
+                     stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now,
+                     term_.value);
   if (!stored.is_null()) {
     generation_ = stored.at("generation");
     imported_ = {stored.value("imported_in_term", std::uint64_t{})};
   }
+  list_machines(now);
   commit();
 }
 
-void Leader::import(const nlohmann::json& plan, Instant now) {
-  helm_->import(read_exported_plan(plan, *layout_, now), now);
+void Leader::import(State plan, Instant now) {
+  scheduler_->import(std::move(plan), now);
   imported_ = term_;
 }
 
@@ -106,18 +133,27 @@ Leader::~Leader() {
 }
 
 void Leader::on_report(config::NodeId from, const wire::Report& report, Instant now) {
-  const config::Site* configured = services_.node.config().find_site(from);
-  if (configured == nullptr) return on_understudys_report(from, report, now);
-  const auto site = layout_->find_site(configured->name);
+  const config::Machine* configured = machine_of(from, services_.node.config());
+  const auto site = configured == nullptr ? std::nullopt : layout_->find_site(configured->site);
   if (!site) return;
+  SiteMachines& machines = sites_[*site];
+  const std::vector<config::Machine>& members = machines.site().machines;
+  const size_t machine = std::ranges::find(members, configured->id, &config::Machine::id) - members.begin();
+  if (machine == members.size()) return;  // The config has been reloaded, and we have yet to take it up.
+  listen_to(machines);
   SiteReport read = read_report(report, *site, *layout_, *services_.atlas);
+  if (from != configured->id) {
+    auto loads = machines.on_understudys_loads(machine, std::move(read.loads), now);
+    return scheduler_->on_understudys_loads(*site, std::move(loads), now);
+  }
   read.lacking_gateway = lacking_gateway(report, services_.node);
   read.is_silent =
       report.orders().drained() || std::ranges::none_of(report.links(), &wire::Report::Link::usable);
-  helm_->on_report(*site, std::move(read), now);
-  if (helm_->recall(*site, read_overrides(report.orders()), now)) {
+  if (auto whole = machines.on_report(machine, std::move(read), drained_machines(), now))
+    scheduler_->on_report(*site, std::move(*whole), now);
+  if (scheduler_->recall(*site, read_overrides(report.orders(), machines.site()), now)) {
     spdlog::warn("steering: the store had lost commands for {}; keeping its drain and pins",
-                 configured->name);
+                 configured->site);
     needs_generation_ = true;
     return commit();
   }
@@ -125,22 +161,15 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
   const wire::Orders& orders = committed->second;
-  if (is_outdated(orders, *helm_, *site)) return commit();
+  if (is_outdated(orders, *scheduler_, *site)) return commit();
   const std::uint64_t theirs = report.orders().generation();
   const bool agrees = theirs == orders.generation() && same_orders(report.orders(), orders);
-  if (!agrees || !report.confirmed()) send_orders(*site);
+  if (!agrees || !report.confirmed()) send_orders(from);
   // If the site is ahead, either we have been deposed and the write will fail, or the store has gone back.
   if (!agrees && theirs >= generation_ && theirs - generation_ < kMaxGenerationLead && !writing_) {
     generation_ = theirs;
     needs_generation_ = true;
     commit();
-  }
-}
-
-void Leader::on_understudys_report(config::NodeId from, const wire::Report& report, Instant now) {
-  for (size_t site = 0; site < layout_->sites.size(); ++site) {
-    if (from == mesh::understudy_of(config::node_id(layout_->sites[site].name)))
-      helm_->on_understudys_loads(site, read_report(report, site, *layout_, *services_.atlas).loads, now);
   }
 }
 
@@ -151,41 +180,69 @@ void Leader::note_signs_of_life(Instant now) {
   const auto is_near = [](const mesh::Peer& peer) { return peer.reachable && !peer.relayed; };
   const size_t near_gateways = std::ranges::count_if(mesh.peers(config::Role::gateway), is_near);
   const bool cut_off = 2 * near_gateways < services_.node.config().gateways().size();
-  for (size_t site = 0; site < layout_->sites.size(); ++site) {
-    if (cut_off) helm_->presume_alive(site, now);
-    const config::NodeId daemon = config::node_id(layout_->sites[site].name);
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    const Instant heard = listen_to(sites_[site]);
+    scheduler_->presume_alive(site, cut_off ? now : heard);
+  }
+}
+
+Instant Leader::listen_to(SiteMachines& machines) const {
+  Instant latest;
+  for (size_t index = 0; index < machines.site().machines.size(); ++index) {
+    const config::NodeId daemon = machines.site().machines[index].id;
     for (const config::NodeId process : {daemon, mesh::understudy_of(daemon)}) {
-      if (const mesh::Peer* peer = mesh.find_peer(process)) helm_->presume_alive(site, peer->last_heard);
+      const mesh::Peer* peer = services_.node.mesh().find_peer(process);
+      if (peer == nullptr) continue;
+      machines.presume_alive(index, peer->last_heard);
+      latest = std::max(latest, peer->last_heard);
+    }
+  }
+  return latest;
+}
+
+void Leader::list_machines(Instant now) {
+  sites_.clear();
+  for (const config::Site& site : services_.node.config().sites) sites_.emplace_back(site, now);
+}
+
+void Leader::drain_machines(const MachineNames& names, bool drained) {
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    for (const config::Machine& machine : sites_[site].site().machines) {
+      if (names.contains(machine.name)) scheduler_->drain_machine(site, machine.name, drained);
     }
   }
 }
 
 void Leader::tick(Instant now) {
   note_signs_of_life(now);
-  if (auto situation = helm_->tick(now)) {
+  if (auto situation = scheduler_->tick(now)) {
+    if (situation->goal == Goal::shape)
+      situation->layout = layout_;  // A baseline outlasts a machine's absence.
+    const Goal goal = situation->goal;
     services_.planners.run(
         [situation = std::move(*situation)] { return propose(situation); },
-        planning_->guard([this, began = now](const Outcome<Proposal>& outcome) {
+        planning_->guard([this, goal, began = now](const Outcome<Proposal>& outcome) {
           if (!outcome.value) spdlog::error("steering: planning failed: {}", outcome.error);
-          const Proposal proposal = outcome.value.value_or(Proposal{});
+          const Proposal proposal = outcome.value.value_or(Proposal{goal});
           spdlog::log(proposal.changes.empty() ? spdlog::level::debug : spdlog::level::info,
                       "steering: found {} changes in {:.2f} s, for misses of {:.1f}% rather than {:.1f}%",
                       proposal.changes.size(), to_seconds(Clock::now() - began),
                       100 * proposal.with_changes.missed_share, 100 * proposal.without_changes.missed_share);
-          helm_->adopt(proposal, Clock::now());
-          if (helm_->revision() != written_revision_) commit();
+          scheduler_->adopt(proposal, Clock::now());
+          if (scheduler_->revision() != written_revision_) commit();
         }));
   }
-  if (helm_->revision() != written_revision_ || now - written_at_ > kStoreWhatIsLearntEvery) commit();
+  if (scheduler_->revision() != written_revision_ || now - written_at_ > kStoreWhatIsLearntEvery) commit();
 }
 
 void Leader::reconfigure(Instant now) {
-  auto layout = std::make_shared<Layout>(services_.node.config().sites);
-  State state = load_state(save_state(helm_->state(), *layout_, now), *layout, now);
-  helm_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now,
-                term_.value);
-  if (*layout != *layout_) helm_->reshape();
+  auto layout = std::make_shared<Layout>(services_.node.config());
+  State state = load_state(save_state(scheduler_->state(), *layout_, now), *layout, now);
+  scheduler_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now,
+                     term_.value);
+  if (calls_for_reshaping(*layout_, sites_, *layout, services_.node.config())) scheduler_->reshape();
   layout_ = std::move(layout);
+  list_machines(now);
   planning_.emplace();
   needs_generation_ = true;
   commit();
@@ -200,30 +257,35 @@ void Leader::commit(std::function<void(bool)> done) {
 void Leader::write() {
   writing_ = true;
   write_wanted_ = false;
-  written_revision_ = helm_->revision();
+  written_revision_ = scheduler_->revision();
   written_at_ = Clock::now();
   in_this_write_ = std::exchange(waiting_, {});
-  const Levers before = std::exchange(numbered_, helm_->state().orders(*layout_));
-  for (size_t site = 0; site < layout_->sites.size(); ++site) {
-    const auto sent = committed_.find(config::node_id(layout_->sites[site].name));
-    needs_generation_ |= sent != committed_.end() && is_outdated(sent->second, *helm_, site);
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    const auto sent = committed_.find(sites_[site].site().machines.front().id);
+    needs_generation_ |= sent != committed_.end() && is_outdated(sent->second, *scheduler_, site);
   }
-  if (std::exchange(needs_generation_, false) || before != numbered_) ++generation_;
+  const ExportActions before = std::exchange(numbered_, scheduler_->state().orders(*layout_));
+  const UpstreamFilters filters_before =
+      std::exchange(numbered_filters_, scheduler_->state().upstream.filters);
+  if (std::exchange(needs_generation_, false) || before != numbered_ || filters_before != numbered_filters_)
+    ++generation_;
   std::map<config::NodeId, wire::Orders> orders;
-  for (size_t site = 0; site < layout_->sites.size(); ++site)
-    orders[config::node_id(layout_->sites[site].name)] = orders_for(site);
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    const wire::Orders same_for_all = orders_for(site);
+    for (const config::Machine& machine : sites_[site].site().machines) orders[machine.id] = same_for_all;
+  }
 
   auto finish = lifetime_.guard([this, orders = std::move(orders)](bool stored) {
     if (stored) {
       committed_ = orders;
-      for (size_t site = 0; site < layout_->sites.size(); ++site) send_orders(site);
+      for (const auto& [machine, unused] : committed_) send_orders(machine);
     }
     for (const auto& done : std::exchange(in_this_write_, {})) done(stored);
     writing_ = false;
     if (stored && write_wanted_) write();
   });
   services_.writer.run(
-      [state = helm_->state(), layout = layout_, generation = generation_, imported = imported_,
+      [state = scheduler_->state(), layout = layout_, generation = generation_, imported = imported_,
        now = written_at_] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["generation"] = generation;
@@ -238,31 +300,38 @@ void Leader::write() {
 
 wire::Orders Leader::orders_for(SiteIndex site) const {
   wire::Orders orders;
-  orders.set_format(kWireFormat);
   orders.set_generation(generation_);
   orders.set_term(term_.value);
   orders.set_founded_ms(founded_ms_);
   orders.set_names_every_link(true);
-  orders.set_drained(is_told_to_drain(*helm_, site));
-  orders.set_awaited_gateway(awaited_gateway(*helm_, site));
-  for (const auto& [subject, stamp] : helm_->stamps(site)) {
+  orders.set_drained(is_told_to_drain(*scheduler_, site));
+  orders.set_awaited_gateway(awaited_gateway(*scheduler_, site));
+  for (const auto& [subject, stamp] : scheduler_->stamps(site)) {
     wire::Stamp& sent = (*orders.mutable_stamps())[subject];
     sent.set_term(stamp.term);
     sent.set_count(stamp.count);
   }
-  for (const std::uint32_t gateway : helm_->state().common_gateways) orders.add_common_gateways(gateway);
+  for (const std::uint32_t gateway : scheduler_->state().common_gateways) orders.add_common_gateways(gateway);
   for (const LinkIndex link : layout_->sites[site].links) {
     const std::string& neighbour = layout_->links[link].name;
-    (*orders.mutable_levers())[neighbour] = static_cast<std::uint32_t>(numbered_[link]);
-    if (const auto pin = helm_->state().pins[link])
+    (*orders.mutable_actions())[neighbour] = static_cast<std::uint32_t>(numbered_[link]);
+    if (const auto pin = scheduler_->state().pins[link])
       (*orders.mutable_pins())[neighbour] = static_cast<std::uint32_t>(*pin);
+    if (numbered_filters_[link] != UpstreamFilter{})
+      (*orders.mutable_filters())[neighbour] = pack_filter(numbered_filters_[link]);
+  }
+  for (const std::string& name : drained_machines()) {
+    // A stamp tells the site of a machine that our config lacks.
+    if (orders.stamps().contains(drain_of(name)) ||
+        std::ranges::count(sites_[site].site().machines, name, &config::Machine::name) > 0)
+      orders.add_drained_machines(name);
   }
   return orders;
 }
 
-void Leader::send_orders(SiteIndex site) {
+void Leader::send_orders(config::NodeId machine) {
   constexpr size_t kMaxBacklogBytes = 4096;  // A site that still differs will say so, and be told again.
-  const auto orders = committed_.find(config::node_id(layout_->sites[site].name));
+  const auto orders = committed_.find(machine);
   mesh::Mesh& mesh = services_.node.mesh();
   if (orders == committed_.end() || mesh.backlog_bytes(orders->first, mesh::Topic::plan) > kMaxBacklogBytes)
     return;

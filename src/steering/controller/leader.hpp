@@ -1,10 +1,10 @@
-// Steering for one term of leadership: the helm, with the store behind it and the sites before it.
+// Steering for one term of leadership: the scheduler, with the store behind it and the sites before it.
 // No order leaves before the state that it comes from has been stored under this term.
 #pragma once
 
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
-#include "steering/helm.hpp"
+#include "steering/controller/site_machines.hpp"
 #include "steering/wire.hpp"
 #include "store/store.hpp"
 
@@ -37,33 +37,42 @@ class Leader {
   /// Takes up a new config or atlas.
   void reconfigure(Instant now);
 
-  Helm& helm() { return *helm_; }
+  Scheduler& scheduler() { return *scheduler_; }
   /// Takes an exported plan. Throws InputError for a bad one.
-  void import(const nlohmann::json& plan, Instant now);
+  void import(State plan, Instant now);
   /// The term in which that last happened.
   [[nodiscard]] store::Term imported() const { return imported_; }
-  /// Stores the helm's state and sends the orders that follow from it. `done` hears whether that worked.
+  /// By SiteIndex.
+  [[nodiscard]] const std::vector<SiteMachines>& sites() const { return sites_; }
+  [[nodiscard]] const MachineNames& drained_machines() const { return scheduler_->state().drained_machines; }
+  /// Takes effect with the next commit().
+  void drain_machines(const MachineNames& names, bool drained);
+  /// Stores the scheduler's state and sends the orders that follow from it. `done` hears whether that worked.
   void commit(std::function<void(bool)> done = {});
 
  private:
-  void on_understudys_report(config::NodeId from, const wire::Report& report, Instant now);
+  void list_machines(Instant now);
   void note_signs_of_life(Instant now);
+  /// Returns when any of its machines was last heard.
+  Instant listen_to(SiteMachines& machines) const;
   void write();
-  void send_orders(SiteIndex site);
+  void send_orders(config::NodeId machine);
   [[nodiscard]] wire::Orders orders_for(SiteIndex site) const;
 
   Services& services_;
   store::Term term_;
   std::uint64_t founded_ms_;
   store::Term imported_;
-  std::shared_ptr<const Layout> layout_;
-  std::optional<Helm> helm_;
+  std::shared_ptr<const Layout> layout_;  // With every machine in service, unlike the scheduler's.
+  std::vector<SiteMachines> sites_;
+  std::optional<Scheduler> scheduler_;
   std::optional<Lifetime> planning_;  // Ends with the layout that a search is for.
 
   std::uint64_t generation_ = 0;  // The highest that is in use anywhere.
   bool needs_generation_ = true;
-  Levers numbered_;  // The orders that have that generation.
-  std::map<config::NodeId, wire::Orders> committed_;
+  ExportActions numbered_;  // The orders that have that generation.
+  UpstreamFilters numbered_filters_;
+  std::map<config::NodeId, wire::Orders> committed_;  // By machine.
 
   std::uint64_t written_revision_ = 0;
   Instant written_at_;

@@ -5,7 +5,6 @@
 namespace seawall::steering {
 namespace {
 
-constexpr double kActivityKeptEachSecond = 0.997;
 /// Clients behind a full link arrive less often. Counted in full, that would make them look not worth saving.
 constexpr double kWeightUnderOverload = 0.1;
 constexpr Duration kSoonestEffect = 3s;
@@ -29,7 +28,7 @@ void note(std::vector<Sighting>& sightings, Sighting seen) {
 Sighting sighting_on(LinkIndex link, EpochNumber first, EpochNumber last, const History& history) {
   first = std::min(first, last);
   for (EpochNumber epoch = first; epoch - history.oldest < history.epochs.size(); ++epoch) {
-    if (history.epochs[epoch - history.oldest].levers[link] == Lever::withdraw) continue;
+    if (history.epochs[epoch - history.oldest].actions[link] == ExportAction::withdraw) continue;
     if (epoch > last) return {epoch, epoch, link};
     break;
   }
@@ -49,9 +48,7 @@ void Clients::record(std::vector<Arrivals> arrivals, const History& history, Ins
                      bool overloaded) {
   if (arrivals.empty()) return;
   const double weight = overloaded ? kWeightUnderOverload : 1;
-  const double samples_per_activity = static_cast<double>(arrivals.size()) / std::max(1.0, total_activity());
   for (auto& [source, network] : networks) {
-    network.missing = overloaded ? network.missing + network.activity * samples_per_activity : 0;
     network.activity *= std::lerp(1.0, kActivityKeptEachSecond, weight);
     std::erase_if(network.sightings,
                   [&](const Sighting& sighting) { return sighting.first < history.oldest; });
@@ -59,17 +56,16 @@ void Clients::record(std::vector<Arrivals> arrivals, const History& history, Ins
 
   const EpochNumber first = history.epoch_at(now - settling - kReportingDelay);
   const EpochNumber last = history.epoch_at(now - kSoonestEffect);
-  std::ranges::sort(arrivals, {}, [](const Arrivals& some) { return std::pair(some.source, some.link); });
+  std::ranges::sort(arrivals, {}, [](const Arrivals& some) { return std::pair(some.source.id, some.link); });
   // A few clients alternate between two links, so a network is where most of its arrivals are.
   for (auto next = arrivals.begin(); next != arrivals.end();) {
-    const SourceId source = next->source;
+    const SourceId source = next->source.id;
     ClientNetwork& network = networks[source];
-    network.missing = 0;
     Arrivals most;
     Arrivals run;
-    for (; next != arrivals.end() && next->source == source; ++next) {
+    for (; next != arrivals.end() && next->source.id == source; ++next) {
       network.activity += weight * next->count;
-      run = {source, next->link, next->count + (next->link == run.link ? run.count : 0)};
+      run = {next->source, next->link, next->count + (next->link == run.link ? run.count : 0)};
       if (run.count > most.count) most = run;
     }
     note(network.sightings, sighting_on(most.link, first, last, history));

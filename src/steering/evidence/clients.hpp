@@ -12,7 +12,7 @@
 namespace seawall::steering {
 
 struct Arrivals {
-  SourceId source = 0;
+  Source source;
   LinkIndex link = 0;
   double count = 0;
 };
@@ -27,13 +27,12 @@ struct Sighting {
 struct ClientNetwork {
   double activity = 0;              ///< Arrivals, the recent ones counting most.
   std::vector<Sighting> sightings;  ///< The oldest first.
-  double missing =
-      0;  ///< The samples that it would usually have given since its last, while there is overload.
 };
 
 struct Clients {
   /// The quietest are forgotten past this.
   static constexpr size_t kMaxNetworks = 20'000;
+  static constexpr double kActivityKeptEachSecond = 0.997;
 
   /// Takes the arrivals of about one second, from all sites.
   void record(std::vector<Arrivals> arrivals, const History& history, Instant now, Duration settling,

@@ -10,13 +10,14 @@
 namespace seawall::steering {
 
 constexpr size_t kMaxEpochs = 8;
+constexpr size_t kMaxSentEpochs = 32;
 
 /// Counts up for ever, while old epochs are forgotten.
 using EpochNumber = std::uint32_t;
 
 struct Epoch {
   Instant began;
-  Levers levers;
+  ExportActions actions;
 };
 
 /// RFC 2439's penalty, as a neighbour with Cisco's defaults and one with Junos's would reckon it (RFC 7196).
@@ -28,16 +29,17 @@ class FlapPenalty {
     double junos = 0;
   };
   static constexpr Points kSuppressAbove = {2000, 3000};
+  static constexpr Duration kHalfLife = 15min;
 
   /// A graceful withdrawal is two updates: the route is first tagged.
   explicit FlapPenalty(bool shuts_down_gracefully = false)
       : withdrawal_(shuts_down_gracefully ? 1500 : 1000) {}
 
-  [[nodiscard]] Points of_change(Lever from, Lever to) const;
+  [[nodiscard]] Points of_change(ExportAction from, ExportAction to) const;
   [[nodiscard]] Points at(Instant now) const;
   void add(Points points, Instant now);
   /// Whether neither would suppress the route for this change, nor for its return after a withdrawal.
-  [[nodiscard]] bool affords(Lever from, Lever to, Instant now) const;
+  [[nodiscard]] bool affords(ExportAction from, ExportAction to, Instant now) const;
 
  private:
   double withdrawal_;
@@ -46,11 +48,11 @@ class FlapPenalty {
 };
 
 struct History {
-  /// As if `levers` had stood for a long time.
-  History(Levers levers, Instant now);
+  /// As if `actions` had stood for a long time.
+  History(ExportActions actions, Instant now);
 
   /// Begins an epoch if anything differs. Changes that follow each other closely make one epoch.
-  void record(const Levers& levers, Instant now);
+  void record(const ExportActions& actions, Instant now);
 
   [[nodiscard]] const Epoch& newest() const { return epochs.back(); }
   /// The newest epoch that had begun by then, or else the oldest that is remembered.
@@ -58,6 +60,8 @@ struct History {
 
   std::deque<Epoch> epochs;  ///< Never empty.
   EpochNumber oldest = 0;
+  /// What this mesh itself has announced in the last hour, which distant routers may still hold against it.
+  std::deque<Epoch> sent;
   std::vector<FlapPenalty> penalties;  ///< By link.
 };
 

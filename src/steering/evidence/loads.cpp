@@ -4,6 +4,34 @@
 #include <ranges>
 
 namespace seawall::steering {
+namespace {
+
+/// Within two seconds much of the load vanished from some links, and it has since turned up on others. Sites
+/// do not report in step, and what a full link discards is counted late, so it takes a few samples to tell.
+bool has_jumped(const std::deque<LoadSample>& samples) {
+  constexpr double kLeastShare = 0.18;
+  if (samples.size() < 6) return false;
+  const LoadSample& before = samples.end()[-6];
+  const LoadSample& after = samples.end()[-4];
+  double vanished = 0;
+  for (size_t link = 0; link < after.links.size(); ++link) {
+    const double left = std::max(after.links[link].bits_per_s, samples.back().links[link].bits_per_s);
+    if (3 * left < before.links[link].bits_per_s) vanished += before.links[link].bits_per_s - left;
+  }
+  const double total = before.total_bits_per_s();
+  return vanished > kLeastShare * total && samples.back().total_bits_per_s() > total - vanished / 2;
+}
+
+}  // namespace
+
+LinkLoad& LinkLoad::operator+=(const LinkLoad& more) {
+  return *this = {bits_per_s + more.bits_per_s,
+                  packets_per_s + more.packets_per_s,
+                  clipped || more.clipped,
+                  junk_bits_per_s + more.junk_bits_per_s,
+                  junk_packets_per_s + more.junk_packets_per_s,
+                  clean_bits_per_s + more.clean_bits_per_s};
+}
 
 double LoadSample::total_bits_per_s() const {
   double total = 0;
@@ -11,7 +39,7 @@ double LoadSample::total_bits_per_s() const {
   return total;
 }
 
-double LoadSample::junk_bits_per_s() const {
+double LoadSample::dropped_bits_per_s() const {
   double junk = 0;
   for (const LinkLoad& link : links) junk += link.bits_per_s - link.clean_bits_per_s;
   return junk;
@@ -22,8 +50,7 @@ double LoadSample::utilisation(const Layout& layout, SiteIndex site) const {
   LinkLoad sum;
   double fullest_link = 0;
   for (const LinkIndex link : limits.links) {
-    sum.bits_per_s += links[link].bits_per_s;
-    sum.packets_per_s += links[link].packets_per_s;
+    sum += links[link];
     fullest_link = std::max(fullest_link, links[link].bits_per_s / layout.links[link].capacity_bps);
   }
   return std::max(
@@ -52,14 +79,18 @@ bool LoadSample::overloads(const Layout& layout) const {
 }
 
 void LoadLog::record(LoadSample sample) {
-  constexpr Duration kMemory = 60s;
+  constexpr Duration kMemory = 120s;
   samples_.push_back(std::move(sample));
+  if (has_jumped(samples_)) moved_at_ = newest().at;
   while (newest().at - samples_.front().at > kMemory) samples_.pop_front();
 }
 
-double LoadLog::quiet_junk_bits_per_s() const {
-  std::vector<double> totals(samples_.size());
-  std::ranges::transform(samples_, totals.begin(), &LoadSample::junk_bits_per_s);
+double LoadLog::quiet_dropped_bits_per_s() const {
+  constexpr Duration kLately = 60s;
+  std::vector<double> totals;
+  for (const LoadSample& sample : samples_) {
+    if (newest().at - sample.at <= kLately) totals.push_back(sample.dropped_bits_per_s());
+  }
   std::ranges::sort(totals);
   return totals[totals.size() / 4];
 }

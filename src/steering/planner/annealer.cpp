@@ -15,42 +15,35 @@ constexpr double kEffortPerTrial = 100;
 constexpr double kEffortPerDraw = 30;
 
 // Temperatures are shares of the present cost, so a search that is trapped somewhere bad stays hot.
-constexpr double kShapingHeat = 0.015;
-constexpr double kReliefHeat = 0.025;
-constexpr double kCooling = 0.015;
+constexpr double kHeat = 0.02;
+constexpr double kCooling = 0.008;
 constexpr double kRefiningHeat = 0.3;
 
-Lever stepped(Lever lever, int by) {
-  return static_cast<Lever>(static_cast<int>(lever) + by);
+ExportAction stepped(ExportAction action, int by) {
+  return static_cast<ExportAction>(static_cast<int>(action) + by);
 }
 
 class Annealer {
  public:
   Annealer(Trial& trial, const Situation& situation)
       : trial_(trial),
-        levers_(trial.levers()),
+        actions_(trial.actions()),
         layout_(*situation.layout),
         start_(situation.start),
-        first_heat_(situation.goal == Goal::shape ? kShapingHeat / situation.reluctance : kReliefHeat),
-        random_(situation.seed, "search") {
-    absl::flat_hash_map<config::Asn, std::vector<LinkIndex>> by_neighbour;
-    for (size_t link = 0; link < layout_.links.size(); ++link)
-      by_neighbour[layout_.links[link].asn].push_back(link);
-    for (const Layout::Link& link : layout_.links) siblings_.push_back(by_neighbour[link.asn]);
-  }
+        random_(situation.seed, "search") {}
 
   double search(double effort) {
     cascade(effort / 4);
-    return anneal(effort, first_heat_, kCooling);
+    return anneal(effort, kHeat, kCooling);
   }
 
-  double refine(std::span<const Levers> drafts, double effort) {
-    for (const Levers& draft : drafts) {
+  double refine(std::span<const ExportActions> drafts, double effort) {
+    for (const ExportActions& draft : drafts) {
       go_to(draft);
       prune(effort / 4 / static_cast<double>(drafts.size()));
     }
-    go_to(best_.levers);
-    return anneal(effort, first_heat_ * kRefiningHeat, kCooling / kRefiningHeat);
+    go_to(best_.actions);
+    return anneal(effort, kHeat * kRefiningHeat, kCooling / kRefiningHeat);
   }
 
  private:
@@ -58,14 +51,14 @@ class Annealer {
     double temperature = trouble_ * heat;
     for (const double began = spent_; spent_ - began < effort; spent_ += kEffortPerDraw) {
       const std::uint64_t kind = draw_move();
-      if (pulls_.empty()) continue;
+      if (changes_.empty()) continue;
       float& last_rise = last_rises_[kind];
       if (is_hopeless(last_rise, temperature)) continue;
       temperature =
           std::max(kLeastGain, trouble_ + cost_) * heat * std::pow(cooling, (spent_ - began) / effort);
-      last_rise = static_cast<float>(try_pulls(random_.exponential(temperature)));
+      last_rise = static_cast<float>(try_changes(random_.exponential(temperature)));
     }
-    go_to(best_.levers);
+    go_to(best_.actions);
     mend();
     prune(effort / 4);
     return -cost_;
@@ -74,9 +67,9 @@ class Annealer {
   /// Leaves to chance nothing that a limit demands.
   void mend() {
     for (size_t link = 0; link < start_.size() && trial_.breach().any(); ++link) {
-      pulls_.clear();
-      if (levers_[link] == Lever::withdraw) add_pull(link, Lever::announce);
-      try_pulls(0);
+      changes_.clear();
+      if (actions_[link] == ExportAction::withdraw) add_change(link, ExportAction::announce);
+      try_changes(0);
     }
   }
 
@@ -89,15 +82,15 @@ class Annealer {
     for (size_t step = 0; step < start_.size() / 5 && spent_ < until; ++step) {
       std::pair<double, LinkIndex> fullest{1, 0};
       for (size_t link = 0; link < start_.size(); ++link) {
-        if (trial_.allows(link, Lever::withdraw) && !is_needed[link])
+        if (trial_.allows(link, ExportAction::withdraw) && !is_needed[link])
           fullest = std::max(fullest, {trial_.fullness_of(link), link});
       }
       if (fullest.first <= 1) break;
       spent_ += static_cast<double>(start_.size()) * kEffortPerDraw;
-      pulls_.assign(1, {fullest.second, Lever::withdraw});
-      is_needed[fullest.second] = try_pulls(INFINITY) == INFINITY;
+      changes_.assign(1, {fullest.second, ExportAction::withdraw});
+      is_needed[fullest.second] = try_changes(INFINITY) == INFINITY;
     }
-    go_to(best_.levers);
+    go_to(best_.actions);
   }
 
   /// Takes back the changes that do not earn their price.
@@ -105,31 +98,30 @@ class Annealer {
     const double until = spent_ + effort;
     for (size_t step = 0; step < 2 * start_.size() && spent_ < until; ++step) {
       const LinkIndex link = step % start_.size();
-      take_back(link, [](LinkIndex) { return true; });
-      take_back(link, [&](LinkIndex sibling) { return layout_.zone_of(sibling) == layout_.zone_of(link); });
-      take_back(link, [&](LinkIndex sibling) { return sibling == link; });
+      take_back(link, layout_.siblings_of(link));
+      take_back(link, {link});
     }
   }
 
-  /// Keeps the pulls if they lessen a breach, or raise the cost by less than `limit`. Returns the rise.
-  double try_pulls(double limit) {
+  /// Keeps the changes if they lessen a breach, or raise the cost by less than `limit`. Returns the rise.
+  double try_changes(double limit) {
     const Breach breach = trial_.breach();
-    const double rise = trial_.pull(pulls_, limit);
+    const double rise = trial_.apply(changes_, limit);
     spent_ += kEffortPerTrial + static_cast<double>(trial_.work());
     if (rise == INFINITY || (rise >= limit && trial_.breach() == breach)) {
       trial_.undo();
     } else {
       trial_.keep();
       cost_ += rise;
-      if (trial_.breach() < best_.breach || cost_ < best_.cost) best_ = {trial_.breach(), cost_, levers_};
+      if (trial_.breach() < best_.breach || cost_ < best_.cost) best_ = {trial_.breach(), cost_, actions_};
     }
     return rise;
   }
 
-  void go_to(const Levers& levers) {
-    pulls_.clear();
-    for (size_t link = 0; link < start_.size(); ++link) add_pull(link, levers[link]);
-    try_pulls(INFINITY);
+  void go_to(const ExportActions& actions) {
+    changes_.clear();
+    for (size_t link = 0; link < start_.size(); ++link) add_change(link, actions[link]);
+    try_changes(INFINITY);
   }
 
   /// The moves that were far too costly last time are also the slowest to evaluate, so few are tried again.
@@ -137,63 +129,57 @@ class Annealer {
     return last_rise > 12 * temperature && !random_.chance(0.04 + 2 * temperature / last_rise);
   }
 
-  /// Undoes the changes to some of the link's siblings, if they do not earn their price.
-  template <class Chosen>
-  void take_back(LinkIndex link, Chosen chosen) {
-    if (levers_[link] == start_[link]) return;
-    pulls_.clear();
-    for (const LinkIndex sibling : siblings_of(link)) {
-      if (chosen(sibling)) add_pull(sibling, start_[sibling]);
-    }
-    try_pulls(0);
+  /// If the link has changed, undoes the changes to a group that it is in, unless they earn their price.
+  void take_back(LinkIndex link, const std::vector<LinkIndex>& group) {
+    if (actions_[link] == start_[link]) return;
+    changes_.clear();
+    for (const LinkIndex member : group) add_change(member, start_[member]);
+    try_changes(0);
   }
 
-  /// Fills pulls_, and returns a number that the same move has whenever it is drawn.
+  /// Fills changes_, and returns a number that the same move has whenever it is drawn.
   std::uint64_t draw_move() {
-    pulls_.clear();
+    changes_.clear();
     const LinkIndex link = draw_link();
-    const std::vector<LinkIndex>& siblings = siblings_of(link);
-    Lever front = Lever::prepend_3;
-    for (const LinkIndex sibling : siblings) front = std::min(front, levers_[sibling]);
-    const Lever behind = random_.chance(0.45) ? Lever::withdraw : stepped(front, 1);
+    const std::vector<LinkIndex>& siblings = layout_.siblings_of(link);
+    ExportAction front = ExportAction::prepend_3;
+    for (const LinkIndex sibling : siblings) front = std::min(front, actions_[sibling]);
+    const ExportAction behind = random_.chance(0.45) ? ExportAction::withdraw : stepped(front, 1);
 
     const std::uint64_t draw = random_.below(1000);
-    if (levers_[link] == front && siblings.size() > 1 && random_.chance(0.3)) {
+    if (actions_[link] == front && siblings.size() > 1 && random_.chance(0.3)) {
       hand_over(link, behind);
     } else if (draw < 5) {
       const int by = random_.chance(0.5) ? 1 : -1;
       const size_t least_links = std::max<size_t>(2, siblings.size());
       shift_neighbours_with(least_links, by);
       return least_links * 4 + by + 1;
-    } else if (draw < 55) {
-      const int by = front == Lever::announce || random_.chance(0.4) ? 1 : -1;
+    } else if (draw < 150) {
+      const int by = front == ExportAction::announce || random_.chance(0.4) ? 1 : -1;
       for (const LinkIndex sibling : siblings) shift(sibling, by);
-      return (siblings.front() * kLeverCount + static_cast<int>(front)) * 4 + by + 2;
-    } else if (draw < 405) {
+      return (siblings.front() * kActionCount + static_cast<int>(front)) * 4 + by + 2;
+    } else if (draw < 450) {
       change_exit(link, front, behind);
-    } else if (draw < 425) {
-      for (const LinkIndex own : layout_.sites[layout_.links[link].site].links)
-        add_pull(own, std::max(behind, levers_[own]));
-    } else if (draw < 530) {
-      add_pull(link, static_cast<Lever>(random_.below(kLeverCount)));
-    } else if (levers_[link] != start_[link] && random_.chance(0.5)) {
-      add_pull(link, start_[link]);
+    } else if (draw < 550) {
+      add_change(link, static_cast<ExportAction>(random_.below(kActionCount)));
+    } else if (actions_[link] != start_[link] && random_.chance(0.5)) {
+      add_change(link, start_[link]);
     } else {
-      add_pull(link, levers_[link] == front ? behind : front);
+      add_change(link, actions_[link] == front ? behind : front);
     }
-    return key_of_pulls();
+    return key_of_changes();
   }
 
   /// Gives the link's place in the front to a sibling, most often one in its zone.
-  void hand_over(LinkIndex link, Lever behind) {
-    const std::vector<LinkIndex>& siblings = siblings_of(link);
+  void hand_over(LinkIndex link, ExportAction behind) {
+    const std::vector<LinkIndex>& siblings = layout_.siblings_of(link);
     LinkIndex heir = link;
     for (int tries = 4; tries > 0; --tries) {
       heir = siblings[random_.below(siblings.size())];
       if (layout_.zone_of(heir) == layout_.zone_of(link)) break;
     }
-    add_pull(heir, levers_[link]);
-    add_pull(link, behind);
+    add_change(heir, actions_[link]);
+    add_change(link, behind);
   }
 
   /// Any link, but more often one of a site that is in trouble.
@@ -211,58 +197,54 @@ class Annealer {
 
   /// Moves the large carriers together. One alone would only pass its load to the others.
   void shift_neighbours_with(size_t least_links, int by) {
-    for (size_t link = 0; link < levers_.size(); ++link) {
-      if (siblings_of(link).size() >= least_links) shift(link, by);
+    for (size_t link = 0; link < actions_.size(); ++link) {
+      if (layout_.siblings_of(link).size() >= least_links) shift(link, by);
     }
   }
 
   void shift(LinkIndex link, int by) {
-    const bool can_step = levers_[link] != Lever::withdraw && (by > 0 || levers_[link] != Lever::announce);
-    if (can_step) add_pull(link, stepped(levers_[link], by));
+    const bool can_step =
+        actions_[link] != ExportAction::withdraw && (by > 0 || actions_[link] != ExportAction::announce);
+    if (can_step) add_change(link, stepped(actions_[link], by));
   }
 
   /// Makes the link its neighbour's only front link in its zone, or now and then leaves none there.
-  void change_exit(LinkIndex link, Lever front, Lever behind) {
+  void change_exit(LinkIndex link, ExportAction front, ExportAction behind) {
     const bool keep_one = random_.chance(0.8);
-    for (const LinkIndex sibling : siblings_of(link)) {
+    for (const LinkIndex sibling : layout_.siblings_of(link)) {
       if (sibling == link && keep_one) {
-        add_pull(sibling, front);
-      } else if (layout_.zone_of(sibling) == layout_.zone_of(link) && levers_[sibling] == front) {
-        add_pull(sibling, behind);
+        add_change(sibling, front);
+      } else if (layout_.zone_of(sibling) == layout_.zone_of(link) && actions_[sibling] == front) {
+        add_change(sibling, behind);
       }
     }
   }
 
-  void add_pull(LinkIndex link, Lever lever) {
-    if (lever != levers_[link] && trial_.allows(link, lever)) pulls_.emplace_back(link, lever);
+  void add_change(LinkIndex link, ExportAction action) {
+    if (action != actions_[link] && trial_.allows(link, action)) changes_.emplace_back(link, action);
   }
 
-  /// All our links to the same neighbour, this one among them.
-  [[nodiscard]] const std::vector<LinkIndex>& siblings_of(LinkIndex link) const { return siblings_[link]; }
-
-  [[nodiscard]] std::uint64_t key_of_pulls() const {
+  [[nodiscard]] std::uint64_t key_of_changes() const {
     std::uint64_t key = 0;
-    for (const auto& [link, lever] : pulls_)
-      key = (key + link * kLeverCount + static_cast<int>(lever) + 1) * 0x9e3779b97f4a7c15;
+    for (const auto& [link, action] : changes_)
+      key = (key + link * kActionCount + static_cast<int>(action) + 1) * 0x9e3779b97f4a7c15;
     return key;
   }
 
   Trial& trial_;
-  const Levers& levers_;
+  const ExportActions& actions_;
   const Layout& layout_;
-  const Levers& start_;
-  double first_heat_;
+  const ExportActions& start_;
   Random random_;
-  std::vector<std::vector<LinkIndex>> siblings_;
   absl::flat_hash_map<std::uint64_t, float> last_rises_;
-  std::vector<Pull> pulls_;
+  std::vector<LinkAction> changes_;
   double cost_ = 0;  // Over that of the start.
   double spent_ = 0;
   double trouble_ = trial_.trouble();
   struct {
     Breach breach;
     double cost = 0;
-    Levers levers;
+    ExportActions actions;
   } best_{trial_.breach(), 0, start_};
 };
 
@@ -272,7 +254,8 @@ double anneal(Trial& trial, const Situation& situation, double effort) {
   return Annealer(trial, situation).search(effort);
 }
 
-double refine(Trial& trial, const Situation& situation, std::span<const Levers> drafts, double effort) {
+double refine(Trial& trial, const Situation& situation, std::span<const ExportActions> drafts,
+              double effort) {
   return Annealer(trial, situation).refine(drafts, effort);
 }
 

@@ -6,6 +6,9 @@ namespace seawall::steering {
 namespace {
 
 constexpr size_t kWorkPerCost = 12;
+/// Of a policed link's clients, beyond those that its list has no room for: they have not been seen there
+/// yet.
+constexpr float kUnseenShare = 0.2F;
 
 Floods at_least(float floor, Floods floods) {
   return __builtin_elementwise_max(Floods{} + floor, floods);
@@ -17,15 +20,19 @@ Appraisal::Appraisal(const Worlds& worlds, const Situation& situation)
     : layout_(*situation.layout),
       goal_(situation.goal),
       weights_(worlds.flood_weights),
+      reliefs_(situation.reliefs),
       catchments_(worlds, situation.start) {
+  reliefs_.resize(layout_.links.size());
   for (const Layout::Site& limits : layout_.sites) {
     Site& site = sites_.emplace_back(
         Site{static_cast<float>(1 / limits.capacity_bps), static_cast<float>(1 / limits.capacity_pps)});
     for (const LinkIndex link : limits.links)
       site.thinnest_link_bps =
           std::min(site.thinnest_link_bps, static_cast<float>(layout_.links[link].capacity_bps));
+    site.is_filtered =
+        std::ranges::any_of(limits.links, [&](LinkIndex link) { return reliefs_[link] != Relief{}; });
     for (size_t zone = 0; zone < layout_.zones.size(); ++zone) {
-      const double km = distance_km(layout_.zones[zone].centre, limits.location);
+      const double km = layout_.km_from(zone, limits);
       site.distance_costs.set(zone, static_cast<float>(cost_of_distance(goal_, km)));
     }
   }
@@ -40,33 +47,36 @@ Appraisal::Appraisal(const Worlds& worlds, const Situation& situation)
   }
 }
 
-/// Real floods are not even: a few networks each send more than a small site can take. The chance of getting
-/// one grows with a site's catchment, so busy clients are best kept at large sites with small catchments.
+/// Real floods are not even: a few networks each send more than a small site can take, and a site of half the
+/// size has about twice as many to fear. The chance of getting one grows with its catchment, so busy clients
+/// are best kept at large sites with small catchments.
 void Appraisal::price_large_sources(const Worlds& worlds) {
-  constexpr int kLargeSources = 40;
-  constexpr double kLargestOfCapacity = 0.04;
-  constexpr double kOtherLoad = 0.5;
-  constexpr double kWeight = 1.5;
+  constexpr double kWeight = 0.1;
   double capacity_bps = 0;
   for (const Layout::Site& site : layout_.sites) capacity_bps += site.capacity_bps;
   for (size_t world = 0; world < kLanes; ++world) {
     float flood_bps = 1;
     for (const Sender& sender : worlds.senders) flood_bps += sender.bits_per_s[world][0];
-    per_even_bit_[world] = 1 / flood_bps;
-  }
-  for (Site& site : sites_) {
-    for (int rank = 1; rank <= kLargeSources; ++rank) {
-      const double source_bps = capacity_bps * kLargestOfCapacity * std::min(1.0, 2.5 / rank);
-      site.large_source_risk +=
-          static_cast<float>(kWeight * missed_share_at(kOtherLoad + source_bps * site.per_bit));
-    }
+    large_source_risks_[world] = static_cast<float>(kWeight * capacity_bps / flood_bps);
   }
 }
 
-double Appraisal::pull(std::span<const Pull> pulls) {
+inline float Appraisal::large_source_risk(SiteIndex site, size_t world, const Traffic& all) const {
+  const Site& about = sites_[site];
+  float exposure = all.clients.sum() * all.bits_per_s[0] * about.per_bit;
+  for (const LinkIndex link : layout_.sites[site].links) {
+    if (goal_ != Goal::shape || about.thinnest_link_bps * about.per_bit > 0.99F) break;
+    const Traffic own = catchments_.at(link, world);
+    const float per_bit = 1 / static_cast<float>(layout_.links[link].capacity_bps);
+    exposure += own.clients.sum() * own.bits_per_s[0] * std::max(0.0F, per_bit - about.per_bit);
+  }
+  return exposure * large_source_risks_[world];
+}
+
+double Appraisal::apply(std::span<const LinkAction> changes) {
   float rise = -kNoRouteCost * kLanes * unrouted_share();
-  work_ = catchments_.pull(pulls);
-  rise += kNoRouteCost * kLanes * unrouted_share();
+  work_ = catchments_.apply(changes);
+  rise += kNoRouteCost * kLanes * unrouted_share() + catchments_.path_price_rise();
   for (const auto& [link, lanes] : catchments_.shifts()) {
     if (link == catchments_.nowhere()) continue;
     const SiteIndex site = layout_.links[link].site;
@@ -120,31 +130,60 @@ inline Traffic Appraisal::traffic_at(SiteIndex site, size_t world) const {
   return all;
 }
 
-/// Packets are dropped first at a full link, and then at a full site.
+inline Floods Appraisal::fullness_of(SiteIndex site, const Traffic& traffic) const {
+  return __builtin_elementwise_max(traffic.bits_per_s * sites_[site].per_bit,
+                                   traffic.packets_per_s * sites_[site].per_packet);
+}
+
+inline Traffic Appraisal::filtered(LinkIndex link, size_t world, bool tightest) const {
+  Traffic traffic = catchments_.at(link, world);
+  const Relief& relief = reliefs_[link];
+  traffic.bits_per_s *= relief.bits_kept;
+  traffic.packets_per_s *= relief.packets_kept;
+  if (!tightest || !relief.polices) return traffic;
+  const Floods rest =
+      Relief::kLeastRest / at_least(Relief::kLeastRest, fullness_of(layout_.links[link].site, traffic));
+  const Floods kept = __builtin_elementwise_min(Floods{} + 1, rest + relief.leaked_share);
+  return {traffic.bits_per_s * kept, traffic.packets_per_s * kept, traffic.clients};
+}
+
+/// Packets are dropped first by a neighbour's filters, then at a full link, and then at a full site. A
+/// policer spares all the clients but those that it does not know, who share with the flood what room there
+/// is.
 template <class Harm>
 Floods Appraisal::weigh_losses(SiteIndex site, size_t world, const Traffic& all, Harm harm) const {
-  const auto passed_by_site = [&](const Traffic& traffic) {
-    return 1 / at_least(1, __builtin_elementwise_max(traffic.bits_per_s * sites_[site].per_bit,
-                                                     traffic.packets_per_s * sites_[site].per_packet));
-  };
   const auto passed_by_link = [&](LinkIndex link, const Traffic& traffic) {
     const auto capacity = static_cast<float>(layout_.links[link].capacity_bps);
     return capacity / at_least(capacity, traffic.bits_per_s);
   };
-  if (__builtin_reduce_max(all.bits_per_s) <= sites_[site].thinnest_link_bps)
-    return all.clients.sum() * harm(1 - passed_by_site(all));
+  if (__builtin_reduce_max(all.bits_per_s) <= sites_[site].thinnest_link_bps) {
+    const Floods fullness = fullness_of(site, all);
+    if (!sites_[site].is_filtered || __builtin_reduce_max(fullness) <= 1)
+      return all.clients.sum() * harm(1 - 1 / at_least(1, fullness));
+  }
 
   Traffic past_links;
   for (const LinkIndex link : layout_.sites[site].links) {
-    const Traffic traffic = catchments_.at(link, world);
+    const Traffic traffic = filtered(link, world, true);
     const Floods passed = passed_by_link(link, traffic);
     past_links += {traffic.bits_per_s * passed, traffic.packets_per_s * passed};
   }
-  const Floods site_passes = passed_by_site(past_links);
+  const Floods fullness = fullness_of(site, past_links);
+  const Floods site_passes = 1 / at_least(1, fullness);
   Floods harms{};
   for (const LinkIndex link : layout_.sites[site].links) {
-    const Traffic traffic = catchments_.at(link, world);
-    harms += traffic.clients.sum() * harm(1 - passed_by_link(link, traffic) * site_passes);
+    const Traffic traffic = filtered(link, world, true);
+    const Floods passes = passed_by_link(link, traffic) * site_passes;
+    Floods suffered = harm(1 - passes);
+    if (reliefs_[link].polices) {
+      const Traffic whole = filtered(link, world, false);
+      const Floods room = Relief::kLeastRest + at_least(0, 1 - fullness);
+      const Floods rest_passes = __builtin_elementwise_min(
+          passed_by_link(link, whole), room / __builtin_elementwise_max(room, fullness_of(site, whole)));
+      suffered += std::min(1.0F, reliefs_[link].unlisted_share + kUnseenShare) *
+                  at_least(0, harm(1 - rest_passes * site_passes) - suffered);
+    }
+    harms += traffic.clients.sum() * suffered;
   }
   return harms;
 }
@@ -154,11 +193,10 @@ Appraisal::Cost Appraisal::cost_at(SiteIndex site, size_t world) const {
   const Traffic all = traffic_at(site, world);
   const float clients = all.clients.sum();
   const Floods harms = weigh_losses(site, world, all, [](Floods loss) { return cost_of_loss(loss); });
-  const float risk = clients * all.bits_per_s[0] * per_even_bit_[world] * about.large_source_risk;
   // A client that moves is counted where it leaves and where it arrives.
   const float moved = std::abs(clients - about.first_client_shares[world]) / 2;
-  return {sum_of(cost_of_harm(harms) * weights_) + risk,
-          cost_of_moving(goal_) * moved + all.clients.dot(about.distance_costs)};
+  return {sum_of(cost_of_harm(goal_, harms) * weights_) + large_source_risk(site, world, all),
+          kMovingCost * moved + all.clients.dot(about.distance_costs)};
 }
 
 double Appraisal::harm_at(SiteIndex site) const {
@@ -169,19 +207,20 @@ double Appraisal::harm_at(SiteIndex site) const {
 
 double Appraisal::fullness_of(LinkIndex link) const {
   float bits_per_s = 0;
-  for (size_t world = 0; world < kLanes; ++world) bits_per_s += catchments_.at(link, world).bits_per_s[0];
+  for (size_t world = 0; world < kLanes; ++world) bits_per_s += filtered(link, world, true).bits_per_s[0];
   return bits_per_s / kLanes * sites_[layout_.links[link].site].per_bit;
 }
 
 void Appraisal::add_forecast(Forecast& forecast, double weight) const {
-  // A posture is described by the even flood alone.
+  // A baseline is described by the even flood alone.
   const Floods weights = (goal_ == Goal::shape ? Floods{1} : weights_) / kLanes;
   forecast.missed_share += weight * unrouted_share();
   LoadSample mean{.links = std::vector<LinkLoad>(layout_.links.size())};
   for (size_t world = 0; world < kLanes; ++world) {
     for (size_t link = 0; link < mean.links.size(); ++link) {
-      mean.links[link].bits_per_s += sum_of(catchments_.at(link, world).bits_per_s * weights);
-      mean.links[link].packets_per_s += sum_of(catchments_.at(link, world).packets_per_s * weights);
+      const Traffic traffic = filtered(link, world, true);
+      mean.links[link].bits_per_s += sum_of(traffic.bits_per_s * weights);
+      mean.links[link].packets_per_s += sum_of(traffic.packets_per_s * weights);
     }
     for (size_t site = 0; site < sites_.size(); ++site) {
       const Floods misses = weigh_losses(site, world, traffic_at(site, world), missed_share<Floods>);

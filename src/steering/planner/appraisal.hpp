@@ -1,4 +1,4 @@
-// What a set of levers costs clients in one set of worlds, kept up to date as levers are tried and taken
+// What a set of actions costs clients in one set of worlds, kept up to date as actions are tried and taken
 // back. It is the mean over the worlds and their floods, at the prices in prices.hpp.
 #pragma once
 
@@ -12,13 +12,13 @@ class Appraisal {
   Appraisal(const Worlds& worlds, const Situation& situation);
 
   /// Returns how much the cost rose. Follow it with keep() or undo().
-  double pull(std::span<const Pull> pulls);
+  double apply(std::span<const LinkAction> changes);
   void keep();
   void undo();
 
-  /// What the last pull took, in offers weighed or their equivalent.
+  /// What the last apply() took, in offers weighed or their equivalent.
   [[nodiscard]] size_t work() const { return work_; }
-  /// Whether the last pull left clients without a route, in any world, who had one at the start.
+  /// Whether the last apply() left clients without a route, in any world, who had one at the start.
   [[nodiscard]] bool takes_a_route() const;
   /// Of the clients.
   [[nodiscard]] float unrouted_share() const;
@@ -39,7 +39,7 @@ class Appraisal {
     float per_bit = 0;  // How much of the site's capacity it takes.
     float per_packet = 0;
     float thinnest_link_bps = INFINITY;
-    float large_source_risk = 0;
+    bool is_filtered = false;  // Some neighbour does so.
     ByZone distance_costs;
     Amounts first_client_shares{};
     std::array<Cost, kLanes> costs;
@@ -57,15 +57,20 @@ class Appraisal {
   /// The site's clients, each weighed by `harm` of the loss on its link.
   template <class Harm>
   [[nodiscard]] Floods weigh_losses(SiteIndex site, size_t world, const Traffic& all, Harm harm) const;
+  /// What upstream filters leave of the link's traffic, with a policer at its tightest or at its widest.
+  [[nodiscard]] Traffic filtered(LinkIndex link, size_t world, bool tightest) const;
+  [[nodiscard]] Floods fullness_of(SiteIndex site, const Traffic& traffic) const;
+  [[nodiscard]] float large_source_risk(SiteIndex site, size_t world, const Traffic& all) const;
   [[nodiscard]] Cost cost_at(SiteIndex site, size_t world) const;
 
   const Layout& layout_;
   Goal goal_;
   Floods weights_;
+  std::vector<Relief> reliefs_;
   Catchments catchments_;
   std::vector<Site> sites_;
   Amounts first_unrouted_shares_{};
-  Amounts per_even_bit_{};  // When shaping: one over the whole of the world's even flood.
+  Amounts large_source_risks_{};  // When shaping: for each client, even bit and reciprocal of capacity.
 
   std::vector<SiteIndex> stale_sites_;
   std::vector<OldCost> old_costs_;

@@ -21,7 +21,8 @@ LaneSet lanes_that_differ(Lanes a, Lanes b) {
 
 }  // namespace
 
-Catchments::Catchments(const Worlds& worlds, const Levers& levers) : link_count_(worlds.graph.link_count) {
+Catchments::Catchments(const Worlds& worlds, const ExportActions& actions)
+    : link_count_(worlds.graph.link_count) {
   compact(worlds);
   choices_.resize(carried_.size());
   gained_.resize(carried_.size());
@@ -31,10 +32,14 @@ Catchments::Catchments(const Worlds& worlds, const Levers& levers) : link_count_
   for (NodeIndex node = nowhere() + 1; node < carried_.size(); ++node) {
     for (size_t world = 0; world < kLanes; ++world) carried_[nowhere()][world] += carried_[node][world];
   }
-  std::vector<Pull> pulls(link_count_);
-  for (size_t link = 0; link < pulls.size(); ++link) pulls[link] = {link, levers[link]};
-  pull(pulls);
+  std::vector<LinkAction> changes(link_count_);
+  for (size_t link = 0; link < changes.size(); ++link) changes[link] = {link, actions[link]};
+  apply(changes);
   keep();
+  for (NodeIndex node = 0; node < watched_.size(); ++node) {
+    if (auto& watched = watched_[node])
+      *watched = {watched->prices, choices_[node].hops, choices_[node].offer};
+  }
 }
 
 /// Leaves out the nodes that no sender routes through, and merges a sender that has one way only into that.
@@ -63,6 +68,10 @@ void Catchments::compact(const Worlds& worlds) {
     numbers[node] = nodes_.size();
     nodes_.push_back({all[node].key_per_hop, static_cast<std::uint32_t>(offers_.size())});
     listeners.emplace_back();
+    if (node < worlds.path_prices.size() && worlds.path_prices[node] != Amounts{}) {
+      watched_.resize(nodes_.size());
+      watched_.back() = Watched{worlds.path_prices[node]};
+    }
     for (std::int16_t number = 0; const RouteGraph::Offer& offer : all[node].offers) {
       offers_.push_back({offer.bias, numbers[offer.from], offer.hops});
       listeners[numbers[offer.from]].push_back(
@@ -85,11 +94,11 @@ void Catchments::compact(const Worlds& worlds) {
   }
 }
 
-size_t Catchments::pull(std::span<const Pull> pulls) {
+size_t Catchments::apply(std::span<const LinkAction> changes) {
   work_ = stale_.size();
-  for (const auto& [link, lever] : pulls)
-    put(link, every_lane(lever == Lever::withdraw ? kNoRoute : static_cast<int>(lever)), every_lane(kNoRoute),
-        {});
+  for (const auto& [link, action] : changes)
+    put(link, every_lane(action == ExportAction::withdraw ? kNoRoute : static_cast<int>(action)),
+        every_lane(kNoRoute), {});
   choose_downstream();
   carry_upstream();
   return work_;
@@ -174,6 +183,28 @@ void Catchments::carry_upstream() {
       });
     }
   }
+}
+
+/// Which of our sites a path ends at does not show in it, but the prepends do.
+float Catchments::path_price_rise() const {
+  float rise = 0;
+  for (const auto& [node, old] : old_choices_) {
+    if (node >= watched_.size() || !watched_[node]) continue;
+    const Watched& watched = *watched_[node];
+    const Choice& now = choices_[node];
+    for_each_lane(lanes_that_differ(now.offer, old.offer) | lanes_that_differ(now.hops, old.hops),
+                  [&](size_t world) {
+                    const NodeIndex first = next_hop(node, watched.first_offer[world]);
+                    const auto differs = [&](const Choice& choice) -> float {
+                      const NodeIndex next = next_hop(node, choice.offer[world]);
+                      return first < link_count_
+                                 ? next >= link_count_ || choice.hops[world] != watched.first_hops[world]
+                                 : next != first;
+                    };
+                    rise += watched.prices[world] * (differs(now) - differs(old));
+                  });
+  }
+  return rise;
 }
 
 void Catchments::keep() {

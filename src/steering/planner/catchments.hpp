@@ -1,4 +1,4 @@
-// What each of our links receives in each world, kept up to date as levers are tried and taken back.
+// What each of our links receives in each world, kept up to date as actions are tried and taken back.
 //
 // A network chooses by the lengths of the paths that it is offered, and never by the link that they end at.
 // So each node knows only its length, its choice, and the traffic of all that route through it. When a
@@ -27,10 +27,10 @@ class Catchments {
     LaneSet lanes = 0;
   };
 
-  Catchments(const Worlds& worlds, const Levers& levers);
+  Catchments(const Worlds& worlds, const ExportActions& actions);
 
   /// Follow it with keep() or undo(). Returns how much work it took, in offers weighed or their equivalent.
-  size_t pull(std::span<const Pull> pulls);
+  size_t apply(std::span<const LinkAction> changes);
   void keep();
   void undo();
 
@@ -40,7 +40,10 @@ class Catchments {
     Traffic now = carried_[link][world];
     return now += gained_[link][world];
   }
-  /// By the last pull.
+  /// How much the last apply() raised the price of the AS paths that differ from the first, summed over the
+  /// worlds.
+  [[nodiscard]] float path_price_rise() const;
+  /// By the last apply().
   [[nodiscard]] const std::vector<Shift>& shifts() const { return shifts_; }
 
  private:
@@ -54,6 +57,13 @@ class Catchments {
     Lanes hops = every_lane(kNoRoute);
     Lanes offer = every_lane(kNoRoute);
     Lanes key = every_lane(kUnusableKey);
+  };
+
+  /// A node whose AS path has a price.
+  struct Watched {
+    Amounts prices{};
+    Lanes first_hops{};
+    Lanes first_offer{};
   };
 
   struct Listener {
@@ -80,9 +90,11 @@ class Catchments {
   std::vector<RouteGraph::Offer> offers_;
   std::vector<Listener> listeners_;
 
+  std::vector<std::optional<Watched>> watched_;  // By node, up to the last that is.
+
   std::vector<Choice> choices_;
-  std::vector<std::array<Traffic, kLanes>> carried_;  // Before the last pull.
-  std::vector<std::array<Traffic, kLanes>> gained_;   // By the last pull.
+  std::vector<std::array<Traffic, kLanes>> carried_;  // Before the last apply().
+  std::vector<std::array<Traffic, kLanes>> gained_;   // By the last apply().
   std::vector<LaneSet> gained_in_;
   std::vector<std::uint64_t> stale_;  // Sets of nodes, as is the next.
   std::vector<std::uint64_t> gainers_;

@@ -1,5 +1,5 @@
 // Fits one world at a time to the sightings, with an epoch in each lane. For each sighting that the world
-// gets wrong it looks for the likeliest explanations, and keeps one if it mends more than it breaks. Changes
+// gets wrong it looks for the likeliest explanation, and keeps it if it mends more than it breaks. Changes
 // of preference are tried first, and links that the atlas lacks only for what remains.
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
@@ -7,22 +7,23 @@
 #include <algorithm>
 #include <ranges>
 
-#include "steering/planner/facts.hpp"
+#include "steering/planner/worlds.hpp"
 
 namespace seawall::steering {
 namespace {
 
-// Costs are roughly the log-odds against an explanation, as for facts.
+static_assert(kMaxEpochs <= kLanes);
+
+// Costs are roughly the log-odds against a world that contradicts a fact, or against an explanation.
+constexpr double kWrongFactCost = 3;
 constexpr double kMissingLinkCost = 4;
 constexpr double kMostCostToTry = 6;
 constexpr double kMostCostToLookHigher = 3;
 
-constexpr int kTriesForEachFact = 3;
 /// For one world. The mends that explain the most come early, since any of their facts finds
 /// them.
 constexpr size_t kMostOffersWeighed = 4'000'000;
 constexpr size_t kMaxPathLength = 4;
-constexpr std::int16_t kAnyChokedLink = -2;
 constexpr int kLowestBias = -2 * kKeyPerRank;
 constexpr int kHighestBias = 15'000;  // Still usable on the longest path.
 
@@ -30,6 +31,31 @@ constexpr int kHighestBias = 15'000;  // Still usable on the longest path.
 double promotion_cost(int gap) {
   if (gap <= 0) return 0;
   return gap < kKeyPerRank / 2 ? std::min(2.6, 0.2 + gap / 20.0) : 3.5;
+}
+
+/// A sighting, with an epoch in each lane.
+struct Fact {
+  Lanes epochs{};  ///< All ones in the lanes where the link may have been used.
+  std::int16_t link = 0;
+};
+using Facts = std::vector<std::vector<Fact>>;  ///< By node, the newest last.
+
+Facts gather_facts(const Worlds& worlds, const History& history) {
+  Facts facts(worlds.graph.nodes.size());
+  for (const Sender& sender : worlds.senders) {
+    if (sender.seen == nullptr) continue;
+    for (const Sighting& sighting : sender.seen->sightings) {
+      if (sighting.first < history.oldest) continue;
+      Fact& fact = facts[sender.node].emplace_back(Fact{.link = static_cast<std::int16_t>(sighting.link)});
+      for (EpochNumber epoch = sighting.first; epoch <= sighting.last; ++epoch)
+        fact.epochs[epoch - history.oldest] = -1;
+    }
+  }
+  return facts;
+}
+
+bool holds(const Fact& fact, const Route& route) {
+  return any_lane((route.link == every_lane(fact.link)) & fact.epochs);
 }
 
 /// A chain of offers, from the sighted node up to one that already has the wanted link.
@@ -45,13 +71,11 @@ struct Explanation {
 class Fitter {
  public:
   Fitter(Worlds& worlds, const Facts& facts, const Situation& situation, size_t world)
-      : worlds_(worlds),
-        graph_(worlds.graph),
-        facts_(facts.by_node),
-        choked_(facts.choked),
+      : graph_(worlds.graph),
+        facts_(facts),
         world_(world),
         random_(situation.seed + world, "fit"),
-        routes_(graph_, world, levers_by_epoch(situation.history)),
+        routes_(graph_, world, actions_by_epoch(situation.history)),
         visited_(graph_.nodes.size()) {
     for (const Sender& sender : worlds.senders) {
       if (!facts_[sender.node].empty()) {
@@ -68,30 +92,22 @@ class Fitter {
     index_carriers();
     for (const NodeIndex node : sighted_) {
       for (const Fact& fact : facts_[node]) {
-        if (fact.link && !holds(fact, routes_[node])) insist(node, fact, &fact == &facts_[node].back());
+        if (!holds(fact, routes_[node])) insist(node, fact, &fact == &facts_[node].back());
       }
     }
   }
 
  private:
-  static std::vector<const Levers*> levers_by_epoch(const History& history) {
-    std::vector<const Levers*> levers;
-    levers.reserve(history.epochs.size());
-    for (const Epoch& epoch : history.epochs) levers.push_back(&epoch.levers);
-    return levers;
-  }
-
-  [[nodiscard]] bool holds(const Fact& fact, const Route& route) const {
-    if (fact.link) return any_lane((route.link == every_lane(*fact.link)) & fact.epochs);
-    for (size_t lane = 0; lane < kLanes; ++lane) {
-      if (fact.epochs[lane] != 0 && choked_[route.link[lane] + 1]) return true;
-    }
-    return false;
+  static std::vector<const ExportActions*> actions_by_epoch(const History& history) {
+    std::vector<const ExportActions*> actions;
+    actions.reserve(history.epochs.size());
+    for (const Epoch& epoch : history.epochs) actions.push_back(&epoch.actions);
+    return actions;
   }
 
   [[nodiscard]] double wrongness(NodeIndex node, const Route& route) const {
     double sum = 0;
-    for (const Fact& fact : facts_[node]) sum += holds(fact, route) ? 0 : fact.cost;
+    for (const Fact& fact : facts_[node]) sum += holds(fact, route) ? 0 : kWrongFactCost;
     return sum;
   }
 
@@ -101,35 +117,21 @@ class Fitter {
     for (const NodeIndex node : order) {
       if (offers_weighed_ > kMostOffersWeighed) return;
       for (const Fact& fact : facts_[node]) {
-        if (holds(fact, routes_[node])) continue;
-        if (!fact.link) {
-          aim_at_choked_links(fact);
-          try_preferences(node);
-        } else if (aim_at(fact) && !try_preferences(node)) {
-          try_link_upstream(node);
-        }
+        if (!holds(fact, routes_[node]) && aim_at(fact) && !try_preferences(node)) try_link_upstream(node);
       }
     }
   }
 
   /// Picks an epoch to explain the fact in. False if the link was withdrawn in all of them.
   bool aim_at(const Fact& fact) {
-    link_ = static_cast<std::int16_t>(*fact.link);
+    link_ = fact.link;
     for (lane_ = 0; lane_ < kLanes; ++lane_) {
       if (fact.epochs[lane_] != 0 && routes_[link_].link[lane_] == link_) return true;
     }
     return false;
   }
 
-  void aim_at_choked_links(const Fact& fact) {
-    link_ = kAnyChokedLink;
-    for (lane_ = 0; fact.epochs[lane_] == 0;) ++lane_;
-  }
-
-  [[nodiscard]] bool has_link(NodeIndex node) const {
-    const std::int16_t link = routes_[node].link[lane_];
-    return link_ == kAnyChokedLink ? choked_[link + 1] : link == link_;
-  }
+  [[nodiscard]] bool has_link(NodeIndex node) const { return routes_[node].link[lane_] == link_; }
   [[nodiscard]] int key_of(NodeIndex node, size_t offer) const {
     return routes_.key_of(graph_.nodes[node], graph_.nodes[node].offers[offer])[lane_];
   }
@@ -155,7 +157,6 @@ class Fitter {
       so_far.steps.push_back({node, offer});
       if (arrives) {
         found.push_back(so_far);
-        found.back().cost += random_.uniform(0, 0.5);
       } else if (so_far.cost <= kMostCostToLookHigher) {
         explain(from, so_far, found);
       }
@@ -168,7 +169,6 @@ class Fitter {
     std::vector<Explanation> found;
     explain(node, so_far, found);
     std::ranges::sort(found, {}, &Explanation::cost);
-    int tries = kTriesForEachFact;
     for (const Explanation& explanation : found) {
       const Explanation::Step top = explanation.steps.back();
       if (failed_.contains(std::tuple(top.node, top.offer, lane_))) continue;
@@ -176,7 +176,7 @@ class Fitter {
       for (size_t step = explanation.steps.size(); step-- > 0;) cost += promote(explanation.steps[step]);
       if (keep_if_worth(cost)) return true;
       failed_.emplace(top.node, top.offer, lane_);
-      if (--tries == 0) break;
+      break;
     }
     return false;
   }
@@ -211,8 +211,7 @@ class Fitter {
     std::pair<double, NodeIndex> best{1e9, link_};
     for (const NodeIndex carrier : carriers_[link_]) {
       if (carrier >= node || !has_link(carrier)) continue;
-      const double cost = wrongness(witness, routes_[carrier]) +
-                          (worlds_.zones[carrier] != worlds_.zones[node]) -
+      const double cost = wrongness(witness, routes_[carrier]) -
                           std::log(graph_.nodes[carrier].listeners.size() / random_.exponential(1)) / 2;
       best = std::min(best, {cost, carrier});
     }
@@ -318,10 +317,8 @@ class Fitter {
     }
   }
 
-  const Worlds& worlds_;
   RouteGraph& graph_;
-  const std::vector<std::vector<Fact>>& facts_;  // By node.
-  const std::vector<bool>& choked_;
+  const Facts& facts_;
   size_t world_;
   Random random_;
   Routes routes_;
@@ -342,7 +339,7 @@ class Fitter {
 }  // namespace
 
 void fit_routes(Worlds& worlds, const Situation& situation) {
-  const Facts facts = gather_facts(worlds, situation);
+  const Facts facts = gather_facts(worlds, situation.history);
   for (size_t world = 0; world < kLanes; ++world) Fitter(worlds, facts, situation, world).fit();
 }
 

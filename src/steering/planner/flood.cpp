@@ -14,7 +14,6 @@ constexpr size_t kNewestSamples = 3;
 constexpr Duration kSampleSpacing = 4s;
 constexpr double kPriorSigma = 1.5;  // Of a network's log-normal rate.
 constexpr int kZoneRounds = 8;
-constexpr double kMostGrowth = 1.5;  // Of a flood that is still ramping up.
 constexpr int kRounds = 12;
 
 /// Evenly spaced samples, the newest first.
@@ -36,6 +35,7 @@ class Attribution {
       : samples_(samples),
         routes_by_epoch_(routes_by_epoch),
         world_(world),
+        is_moving_(situation.loads.is_moving()),
         columns_(situation.layout->links.size() + 1),
         random_(situation.seed + world, "flood") {
     for (int pace = 0; pace < kPaces; ++pace) {
@@ -47,13 +47,11 @@ class Attribution {
     // Behind a full link we see only its capacity, so each world guesses how much more there is.
     std::vector<Floods> excess(situation.layout->sites.size());
     for (Floods& factor : excess) factor = draw([&] { return 1.1 + random_.exponential(0.5); });
-    const Floods growth =
-        draw([&] { return situation.loads.ramping() ? random_.uniform(1, kMostGrowth) : 1; });
     for (const LoadSample* sample : samples) {
       const double scale = samples.front()->total_bits_per_s() / sample->total_bits_per_s();
       for (size_t link = 0; link < sample->links.size(); ++link) {
         const LinkLoad& load = sample->links[link];
-        measured_.push_back(static_cast<float>(load.bits_per_s * scale) * growth *
+        measured_.push_back(static_cast<float>(load.bits_per_s * scale) *
                             (load.clipped ? excess[situation.layout->links[link].site] : Floods{} + 1));
       }
       measured_.emplace_back();
@@ -64,23 +62,30 @@ class Attribution {
     const auto total_bits = static_cast<float>(samples_.front()->total_bits_per_s());
     for (std::uint32_t index = 0; index < senders.size(); ++index)
       add_tracks(index, senders[index].node, Floods{} + total_bits * senders[index].network_share);
+    std::vector<Floods> typical = rates_;
     for (int round = 0; round < kZoneRounds; ++round) rescale_zones(senders);
     std::vector<Floods> luck(senders.size());
     for (Floods& factor : luck)
       factor = draw([&] { return std::exp(kPriorSigma * (random_.normal() - kPriorSigma / 2)); });
-    for (size_t track = 0; track < rates_.size(); ++track) rates_[track] *= luck[senders_of_[track]];
+    for (size_t track = 0; track < rates_.size(); ++track) {
+      rates_[track] *= luck[senders_of_[track]];
+      typical[track] *= luck[senders_of_[track]];
+    }
     for (int round = 0; round < kRounds; ++round) rescale(samples_.size());
     // Whatever the past suggests, the present must add up: the flood may have moved.
     for (int round = 0; round < 2; ++round) rescale(std::min(kNewestSamples, samples_.size()));
+    if (is_moving_) add_reserves(typical);
 
-    const std::vector<LinkLoad>& newest = samples_.front()->links;
+    LinkLoad all;
+    for (const LinkLoad& load : samples_.front()->links) all += load;
     for (size_t track = 0; track < rates_.size(); ++track) {
       const size_t link = columns_of_[track * samples_.size()];
-      if (link == newest.size() || newest[link].bits_per_s <= 0) continue;
+      if (link == columns_ - 1) continue;
+      const LinkLoad& own = samples_.front()->links[link];
+      const LinkLoad& mix = is_moving_ || own.bits_per_s <= 0 ? all : own;
       Sender& sender = senders[senders_of_[track]];
       sender.bits_per_s[world_] += rates_[track];
-      sender.packets_per_s[world_] +=
-          rates_[track] * static_cast<float>(newest[link].packets_per_s / newest[link].bits_per_s);
+      sender.packets_per_s[world_] += rates_[track] * static_cast<float>(mix.packets_per_s / mix.bits_per_s);
     }
   }
 
@@ -109,30 +114,56 @@ class Attribution {
     }
   }
 
-  /// One step of expectation maximisation over the newest samples. Tells `use` the factor that each track's
-  /// rate should grow by.
-  template <class Use>
-  void find_factors(size_t sample_count, Use use) {
+  /// By sample and then by column, for the newest samples: the measured load over what the rates would give.
+  [[nodiscard]] std::vector<Floods> find_ratios(size_t sample_count) const {
     std::vector<Floods> ratios(sample_count * columns_);
-    const auto cells_of = [&](size_t track) {
-      return std::span(&columns_of_[track * samples_.size()], sample_count);
-    };
     for (size_t track = 0; track < rates_.size(); ++track) {
-      for (const std::uint32_t cell : cells_of(track)) ratios[cell] += rates_[track];
+      for (const std::uint32_t cell : cells_of(track, sample_count)) ratios[cell] += rates_[track];
     }
     for (size_t cell = 0; cell < ratios.size(); ++cell)
       ratios[cell] = (measured_[cell] + 1) / (ratios[cell] + 1);
-    for (size_t track = 0; track < rates_.size(); ++track) {
-      Floods sum{};
-      for (const std::uint32_t cell : cells_of(track)) sum += ratios[cell];
-      use(track, sum / static_cast<float>(sample_count));
-    }
+    return ratios;
   }
 
-  /// No rate falls below one bit a second, or it would end in the processor's slow path for tiny numbers.
+  [[nodiscard]] std::span<const std::uint32_t> cells_of(size_t track, size_t sample_count) const {
+    return {&columns_of_[track * samples_.size()], sample_count};
+  }
+
+  [[nodiscard]] Floods mean_ratio(const std::vector<Floods>& ratios, size_t track) const {
+    const size_t sample_count = ratios.size() / columns_;
+    Floods sum{};
+    for (const std::uint32_t cell : cells_of(track, sample_count)) sum += ratios[cell];
+    return sum / static_cast<float>(sample_count);
+  }
+
+  /// One step of expectation maximisation over the newest samples. No rate falls below one bit a second, or
+  /// it would end in the processor's slow path for tiny numbers.
   void rescale(size_t sample_count) {
-    find_factors(sample_count,
-                 [&](size_t track, Floods factor) { rates_[track] = rates_[track] * factor + 1; });
+    const std::vector<Floods> ratios = find_ratios(sample_count);
+    for (size_t track = 0; track < rates_.size(); ++track)
+      rates_[track] = rates_[track] * mean_ratio(ratios, track) + 1;
+  }
+
+  /// A flood that moves will use the senders that do most harm after our plan, so plan against all that it
+  /// has. Each can send the most that it has lately sent, and not much less than is typical. Half of the
+  /// guesses stay with the present.
+  void add_reserves(const std::vector<Floods>& typical) {
+    constexpr int kPeakRounds = 4;
+    const std::vector<Floods> present = rates_;
+    for (size_t track = 0; track < rates_.size(); ++track) rates_[track] += typical[track] / 10;
+    for (int round = 0; round < kPeakRounds; ++round) {
+      const std::vector<Floods> ratios = find_ratios(samples_.size());
+      for (size_t track = 0; track < rates_.size(); ++track) {
+        Floods most{};
+        for (const std::uint32_t cell : cells_of(track, samples_.size()))
+          most = __builtin_elementwise_max(most, ratios[cell]);
+        rates_[track] = rates_[track] * most + 1;
+      }
+    }
+    for (size_t track = 0; track < rates_.size(); ++track) {
+      const Floods reserves = __builtin_elementwise_max(rates_[track], 0.7F * typical[track]);
+      rates_[track] = __builtin_shufflevector(present[track], reserves, 0, 1, 6, 7);
+    }
   }
 
   /// Scales each zone's senders together. A flood from one part of the world then stays with that part's
@@ -140,10 +171,11 @@ class Attribution {
   void rescale_zones(const std::vector<Sender>& senders) {
     std::array<std::pair<Floods, Floods>, kMaxZones> sums{};
     const auto sums_of = [&](size_t track) -> auto& { return sums[senders[senders_of_[track]].zone]; };
-    find_factors(samples_.size(), [&](size_t track, Floods factor) {
-      sums_of(track).first += rates_[track] * factor;
+    const std::vector<Floods> ratios = find_ratios(samples_.size());
+    for (size_t track = 0; track < rates_.size(); ++track) {
+      sums_of(track).first += rates_[track] * mean_ratio(ratios, track);
       sums_of(track).second += rates_[track];
-    });
+    }
     for (size_t track = 0; track < rates_.size(); ++track)
       rates_[track] *= (sums_of(track).first + 1) / (sums_of(track).second + 1);
   }
@@ -151,6 +183,7 @@ class Attribution {
   const std::vector<const LoadSample*>& samples_;
   const std::vector<Routes>& routes_by_epoch_;
   size_t world_;
+  bool is_moving_;
   size_t columns_;  // One for each link, and one for no route.
   Random random_;
   std::array<std::vector<size_t>, kPaces> epochs_;  // By pace, then by sample.
@@ -180,7 +213,7 @@ void attribute_load(Worlds& worlds, const Situation& situation) {
   std::vector<Routes> routes_by_epoch;
   routes_by_epoch.reserve(situation.history.epochs.size());
   for (const Epoch& epoch : situation.history.epochs)
-    routes_by_epoch.emplace_back(worlds.graph, epoch.levers);
+    routes_by_epoch.emplace_back(worlds.graph, epoch.actions);
   for (size_t world = 0; world < kLanes; ++world) {
     Attribution(situation, samples, routes_by_epoch, world).attribute(worlds.senders);
   }
@@ -188,7 +221,7 @@ void attribute_load(Worlds& worlds, const Situation& situation) {
 
 void imagine_floods(Worlds& worlds, const Situation& situation) {
   // Strengths are shares of all capacity.
-  constexpr double kWeakestEven = 0.5;
+  constexpr double kWeakestEven = 0.65;
   constexpr double kEvenStep = 0.12;
   constexpr float kRegionalWeight = 0.8F;
   const Layout& layout = *situation.layout;

@@ -8,9 +8,9 @@ namespace seawall::steering {
 /// Under attack one live site in twenty may go dark, with a fifth of the capacity at most. Half must keep a
 /// transit, and two at least, so that every network has a route even after another failure.
 Limits::Limits(const Situation& situation) : layout_(*situation.layout) {
-  Levers most = situation.start;
+  ExportActions most = situation.start;
   for (size_t link = 0; link < most.size(); ++link) {
-    if (!situation.fixed[link]) most[link] = Lever::announce;
+    if (!situation.fixed[link]) most[link] = ExportAction::announce;
   }
   int live_sites = 0;
   double live_bps = 0;
@@ -28,10 +28,10 @@ Limits::Limits(const Situation& situation) : layout_(*situation.layout) {
   balance_.excess_dark_bps -= std::llround(live_bps / 5);
 }
 
-void Limits::set(Levers& levers, LinkIndex link, Lever lever) {
-  count(layout_.links[link].site, levers, -1);
-  levers[link] = lever;
-  count(layout_.links[link].site, levers, 1);
+void Limits::set(ExportActions& actions, LinkIndex link, ExportAction action) {
+  count(layout_.links[link].site, actions, -1);
+  actions[link] = action;
+  count(layout_.links[link].site, actions, 1);
 }
 
 Breach Limits::breach() const {
@@ -39,9 +39,9 @@ Breach Limits::breach() const {
           std::max<std::int64_t>(0, balance_.excess_dark_bps)};
 }
 
-void Limits::count(SiteIndex site, const Levers& levers, int sign) {
-  if (!layout_.has_transit(site, levers)) balance_.missing_transit_sites += sign;
-  if (!layout_.is_dark(site, levers)) return;
+void Limits::count(SiteIndex site, const ExportActions& actions, int sign) {
+  if (!layout_.has_transit(site, actions)) balance_.missing_transit_sites += sign;
+  if (!layout_.is_dark(site, actions)) return;
   balance_.excess_dark_sites += sign;
   balance_.excess_dark_bps += sign * std::llround(layout_.sites[site].capacity_bps);
 }

@@ -6,7 +6,7 @@
 
 namespace seawall::steering {
 
-/// How far a set of levers is past each limit, the gravest first. Failures and pins can put the start there.
+/// How far a set of actions is past each limit, the gravest first. Failures and pins can put the start there.
 struct Breach {
   int missing_transit_sites = 0;
   int excess_dark_sites = 0;
@@ -22,15 +22,15 @@ struct Breach {
 
 class Limits {
  public:
-  /// It starts at the situation's levers.
+  /// It starts at the situation's actions.
   explicit Limits(const Situation& situation);
 
-  /// Sets one of `levers`, and keeps count.
-  void set(Levers& levers, LinkIndex link, Lever lever);
+  /// Sets one of `actions`, and keeps count.
+  void set(ExportActions& actions, LinkIndex link, ExportAction action);
   [[nodiscard]] Breach breach() const;
 
  private:
-  void count(SiteIndex site, const Levers& levers, int sign);
+  void count(SiteIndex site, const ExportActions& actions, int sign);
 
   const Layout& layout_;
   Breach balance_;  // Negative where there is room.

@@ -16,7 +16,7 @@ std::string reason_for(LinkIndex link, Trial& trial, const Situation& situation,
   const auto sites = std::views::iota(size_t{0}, situation.layout->sites.size());
   std::vector<double> harms;
   for (const size_t site : sites) harms.push_back(trial.harm_at(site));
-  const bool is_needed = trial.pull(std::array{Pull(link, situation.start[link])}) == INFINITY;
+  const bool is_needed = trial.apply(std::array{LinkAction(link, situation.start[link])}) == INFINITY;
   const auto more_harm_at = [&](size_t site) { return trial.harm_at(site) - harms[site]; };
   std::string reason = "shortens clients' paths";
   if (is_needed) {
@@ -36,10 +36,10 @@ std::string reason_for(LinkIndex link, Trial& trial, const Situation& situation,
 }
 
 bool is_troubled(const Trial& trial, const Situation& situation) {
-  return trial.breach().any() || trial.trouble() >= kLeastGain * situation.reluctance;
+  return trial.breach().any() || trial.trouble() >= kLeastGain * situation.change_penalty;
 }
 
-/// Proposes the levers that `improve` leaves a trial at, if they mend a breach or the gain that it
+/// Proposes the actions that `improve` leaves a trial at, if they mend a breach or the gain that it
 /// returns is clear.
 template <class Improve>
 Proposal propose_in(std::span<const Worlds> worlds, const Situation& situation, Improve improve) {
@@ -49,12 +49,12 @@ Proposal propose_in(std::span<const Worlds> worlds, const Situation& situation, 
   if (!is_troubled(trial, situation)) return proposal;
   const Breach breach = trial.breach();
   const double gain = improve(trial);
-  if (trial.breach() == breach && gain < kLeastGain * situation.reluctance) return proposal;
+  if (trial.breach() == breach && gain < kLeastGain * situation.change_penalty) return proposal;
   proposal.with_changes = trial.forecast();
   for (size_t link = 0; link < situation.start.size(); ++link) {
-    const Lever lever = trial.levers()[link];
-    if (lever == situation.start[link]) continue;
-    proposal.changes.push_back({static_cast<LinkIndex>(link), situation.start[link], lever,
+    const ExportAction action = trial.actions()[link];
+    if (action == situation.start[link]) continue;
+    proposal.changes.push_back({static_cast<LinkIndex>(link), situation.start[link], action,
                                 reason_for(link, trial, situation, proposal.with_changes)});
   }
   return proposal;
@@ -63,6 +63,7 @@ Proposal propose_in(std::span<const Worlds> worlds, const Situation& situation, 
 Worlds guess_worlds(const Situation& situation) {
   Worlds worlds = sketch_worlds(situation);
   fit_routes(worlds, situation);
+  price_path_changes(worlds, situation);
   if (situation.goal == Goal::shape) {
     imagine_floods(worlds, situation);
   } else {
@@ -71,37 +72,38 @@ Worlds guess_worlds(const Situation& situation) {
   return worlds;
 }
 
-/// Reluctance means that there is less left to find.
+/// Shaping has time to spare. A high change penalty means that there is less left to find.
 double effort_for(const Situation& situation) {
-  constexpr double kPerLink = 175'000;
+  constexpr double kPerLink = 120'000;
   constexpr size_t kMostLinks = 600;
-  return kPerLink * static_cast<double>(std::min(kMostLinks, situation.start.size())) / situation.reluctance;
+  return (situation.goal == Goal::shape ? 2 : 1) * kPerLink *
+         static_cast<double>(std::min(kMostLinks, situation.start.size())) / situation.change_penalty;
 }
 
-/// Guesses a set of worlds, and returns the best levers for those alone.
-Levers draft(const Situation& situation, Worlds& worlds) {
+/// Guesses a set of worlds, and returns the best actions for those alone.
+ExportActions draft(const Situation& situation, Worlds& worlds) {
   worlds = guess_worlds(situation);
   Trial trial({&worlds, 1}, situation);
   if (is_troubled(trial, situation)) anneal(trial, situation, effort_for(situation));
-  return trial.levers();
+  return trial.actions();
 }
 
 }  // namespace
 
 Proposal propose(const Situation& situation) {
   // A search finds the changes that happen to look good in its own worlds. The others show which really are.
-  constexpr size_t kSets = 3;
-  constexpr double kRefiningShare = 0.65;
+  constexpr size_t kSets = 6;
+  constexpr double kRefiningShare = 1.5;
   std::vector situations(kSets, situation);
   std::vector<Worlds> worlds(kSets);
-  std::vector<std::future<Levers>> drafting;
+  std::vector<std::future<ExportActions>> drafting;
   for (size_t set = 0; set < kSets; ++set) {
     situations[set].seed = Random(situation.seed * kSets + set)();
     drafting.push_back(
         std::async(std::launch::async, draft, std::cref(situations[set]), std::ref(worlds[set])));
   }
-  std::vector<Levers> drafts(kSets);
-  std::ranges::transform(drafting, drafts.begin(), &std::future<Levers>::get);
+  std::vector<ExportActions> drafts(kSets);
+  std::ranges::transform(drafting, drafts.begin(), &std::future<ExportActions>::get);
   return propose_in(worlds, situation, [&](Trial& trial) {
     return refine(trial, situation, drafts, kRefiningShare * effort_for(situation));
   });
@@ -112,12 +114,12 @@ Proposal search(std::span<const Worlds> worlds, const Situation& situation) {
                     [&](Trial& trial) { return anneal(trial, situation, 2 * effort_for(situation)); });
 }
 
-Prospect look_ahead(Situation situation, const std::vector<Pull>& pulls, bool replan) {
+Prospect look_ahead(Situation situation, const std::vector<LinkAction>& changes, bool replan) {
   const std::array worlds{guess_worlds(situation)};
   Forecast before = Trial(worlds, situation).forecast();
-  for (const auto& [link, lever] : pulls) {
-    situation.start[link] = lever;
-    situation.fixed[link] = lever == Lever::withdraw;
+  for (const auto& [link, action] : changes) {
+    situation.start[link] = action;
+    situation.fixed[link] = action == ExportAction::withdraw;
   }
   return {std::move(before),
           replan ? search(worlds, situation).with_changes : Trial(worlds, situation).forecast()};

@@ -1,4 +1,4 @@
-// One round of planning: a pure function of the situation, which takes a good part of a second on three
+// One round of planning: a pure function of the situation, which takes a good part of a second on six
 // threads.
 #pragma once
 
@@ -8,10 +8,10 @@
 
 namespace seawall::steering {
 
-/// Guesses three sets of worlds from the evidence, drafts a plan in each, and refines the best draft in all.
+/// Guesses six sets of worlds from the evidence, drafts a plan in each, and refines the best draft in all.
 Proposal propose(const Situation& situation);
 
-/// Searches every free lever for the set that does best across the worlds, and proposes it if the gain is
+/// Searches every free action for the set that does best across the worlds, and proposes it if the gain is
 /// clear.
 Proposal search(std::span<const Worlds> worlds, const Situation& situation);
 
@@ -20,6 +20,6 @@ struct Prospect {
   Forecast before;
   Forecast after;
 };
-Prospect look_ahead(Situation situation, const std::vector<Pull>& pulls, bool replan);
+Prospect look_ahead(Situation situation, const std::vector<LinkAction>& changes, bool replan);
 
 }  // namespace seawall::steering

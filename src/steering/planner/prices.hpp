@@ -28,31 +28,29 @@ inline Floods cost_of_loss(Floods loss) {
   return __builtin_elementwise_min(loss * (0.1F + loss * (0.2F + loss * 2.6F)), 0.55F + 0.45F * loss);
 }
 
-/// Much harm at one site costs more than the same spread over many. It is the sign of a catchment that is too
-/// large for any site, which later plans could only pass around.
-inline Floods cost_of_harm(Floods harm) {
-  return harm * (1 + 10 * harm);
+/// For a baseline, much harm at one site costs more than the same spread over many. It is the sign of a
+/// catchment that is too large for any site, which later plans could only pass around.
+inline Floods cost_of_harm(Goal goal, Floods harm) {
+  return goal == Goal::shape ? harm * (1 + 10 * harm) : harm;
 }
 
 // These three are for all clients together, and each sender pays its share.
 constexpr float kNoRouteCost = 2;
+constexpr float kMovingCost = 0.002F;
 
-constexpr float cost_of_moving(Goal goal) {
-  return goal == Goal::shape ? 0.005F : 0.002F;
-}
-
-/// A posture stays for good, so it pays far more for distance, and most for the longest paths.
+/// A baseline stays for good, so it pays for distance, and most for the longest paths.
 constexpr double cost_of_distance(Goal goal, double km) {
   const double thousands = km / 1000;
-  return goal == Goal::shape ? 0.016 * thousands + 0.06 * std::max(0.0, thousands - 8) : 0.001 * thousands;
+  return goal == Goal::shape ? 0.016 * thousands + 0.06 * std::max(0.0, thousands - 8) : 0;
 }
 
-/// For one link that has not changed lately, at a reluctance of 1.
-constexpr double cost_of_change(Goal goal) {
-  return goal == Goal::shape ? 0.0001 : 0.00007;
+/// For one link that has not changed lately, at a change penalty of 1. The greater the trouble, the greater
+/// the errors in forecasts of it, and the more a change must promise.
+constexpr double cost_of_change(Goal goal, double trouble) {
+  return goal == Goal::shape ? 0.00005 : std::clamp(0.002 * trouble, 0.00004, 0.0002);
 }
 
-/// The least that a plan must save, at a reluctance of 1.
+/// The least that a plan must save, at a change penalty of 1.
 constexpr double kLeastGain = 0.001;
 
 }  // namespace seawall::steering

@@ -6,25 +6,27 @@
 namespace seawall::steering {
 namespace {
 
-Route route_for(LinkIndex link, Lever lever) {
-  return lever == Lever::withdraw ? Route{} : Route{every_lane(link), every_lane(static_cast<int>(lever))};
+Route route_for(LinkIndex link, ExportAction action) {
+  return action == ExportAction::withdraw ? Route{}
+                                          : Route{every_lane(link), every_lane(static_cast<int>(action))};
 }
 
 }  // namespace
 
-Routes::Routes(const RouteGraph& graph, const Levers& levers)
+Routes::Routes(const RouteGraph& graph, const ExportActions& actions)
     : graph_(graph), routes_(graph.nodes.size()), stale_(graph.nodes.size() / 64 + 1) {
-  for (size_t link = 0; link < graph.link_count; ++link) set(link, levers[link]);
+  for (size_t link = 0; link < graph.link_count; ++link) set(link, actions[link]);
   propagate();
   keep();
 }
 
-Routes::Routes(const RouteGraph& graph, size_t world, const std::vector<const Levers*>& levers_by_lane)
+Routes::Routes(const RouteGraph& graph, size_t world,
+               const std::vector<const ExportActions*>& actions_by_lane)
     : graph_(graph), world_(world), routes_(graph.nodes.size()), stale_(graph.nodes.size() / 64 + 1) {
   for (size_t link = 0; link < graph.link_count; ++link) {
     Route route;
-    for (size_t lane = 0; lane < levers_by_lane.size(); ++lane) {
-      const Route alone = route_for(link, (*levers_by_lane[lane])[link]);
+    for (size_t lane = 0; lane < actions_by_lane.size(); ++lane) {
+      const Route alone = route_for(link, (*actions_by_lane[lane])[link]);
       route.link[lane] = alone.link[0];
       route.hops[lane] = alone.hops[0];
     }
@@ -40,8 +42,8 @@ Lanes Routes::key_of(const RouteGraph::Node& node, const RouteGraph::Offer& offe
                           heard.link);
 }
 
-void Routes::set(LinkIndex link, Lever lever) {
-  put(link, route_for(link, lever));
+void Routes::set(LinkIndex link, ExportAction action) {
+  put(link, route_for(link, action));
 }
 
 void Routes::propagate() {

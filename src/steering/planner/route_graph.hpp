@@ -2,7 +2,7 @@
 //
 // The first nodes are our links. Every other node takes the best of the routes that earlier nodes offer it.
 // Nobody outside a network knows how it ranks those offers, so the graph holds eight guesses, called worlds,
-// one in each lane of a vector. A change of lever re-evaluates only the nodes that it reaches.
+// one in each lane of a vector. A change of action re-evaluates only the nodes that it reaches.
 #pragma once
 
 #include <array>
@@ -86,10 +86,10 @@ class Routes {
     NodeIndex node = 0;
   };
 
-  /// Each lane is a world, and all have the same levers.
-  Routes(const RouteGraph& graph, const Levers& levers);
-  /// All lanes are one world, and each has its own levers.
-  Routes(const RouteGraph& graph, size_t world, const std::vector<const Levers*>& levers_by_lane);
+  /// Each lane is a world, and all have the same actions.
+  Routes(const RouteGraph& graph, const ExportActions& actions);
+  /// All lanes are one world, and each has its own actions.
+  Routes(const RouteGraph& graph, size_t world, const std::vector<const ExportActions*>& actions_by_lane);
 
   const Route& operator[](NodeIndex node) const { return routes_[node]; }
   [[nodiscard]] Lanes key_of(const RouteGraph::Node& node, const RouteGraph::Offer& offer) const;
@@ -98,7 +98,7 @@ class Routes {
   void neglect(NodeIndex node) { neglected_[node / 64] |= std::uint64_t{1} << node % 64; }
 
   /// These two take effect at the next propagate().
-  void set(LinkIndex link, Lever lever);
+  void set(LinkIndex link, ExportAction action);
   void reconsider(NodeIndex node) { stale_[node / 64] |= std::uint64_t{1} << node % 64; }
   void propagate();
 

@@ -15,6 +15,20 @@ enum class Goal : std::uint8_t {
   relieve,  ///< Lose the fewest clean requests under the load that is there now.
 };
 
+/// What a neighbour's filters are believed to do to the flood on one link.
+struct Relief {
+  /// The least of a site's capacity that a policer leaves to unknown sources, new clients among them.
+  static constexpr float kLeastRest = 0.1F;
+
+  float bits_kept = 1;  ///< Once junk is dropped, as is the next.
+  float packets_kept = 1;
+  bool polices = false;
+  float leaked_share = 0;    ///< Of the flood: it bears listed addresses, and is not policed.
+  float unlisted_share = 0;  ///< Of the link's clients: those who are policed with the flood.
+
+  bool operator==(const Relief&) const = default;
+};
+
 struct Situation {
   std::shared_ptr<const Layout> layout;
   std::shared_ptr<const Atlas> atlas;
@@ -22,13 +36,14 @@ struct Situation {
   Duration settling{};
   History history;
   Clients clients;
-  LoadLog loads;
+  LoadLog loads;  ///< As they would be without upstream filters.
 
   Goal goal = Goal::relieve;
-  Levers start;             ///< What will be announced if the plan changes nothing.
-  std::vector<bool> fixed;  ///< By link: pinned, drained or down.
-  double reluctance = 1;    ///< Multiplies the price of a change, and the gain that a plan must promise.
+  ExportActions start;        ///< What will be announced if the plan changes nothing.
+  std::vector<bool> fixed;    ///< By link: pinned, drained or down.
+  double change_penalty = 1;  ///< Multiplies the price of a change, and the gain that a plan must promise.
   std::uint64_t seed = 0;
+  std::vector<Relief> reliefs;  ///< By link. Empty if there are none.
 };
 
 /// What to expect once routes have settled.
@@ -37,16 +52,16 @@ struct Forecast {
   std::vector<double> utilisation;  ///< By site.
 };
 
-struct LeverChange {
+struct ActionChange {
   LinkIndex link = 0;
-  Lever from = Lever::announce;
-  Lever to = Lever::announce;
+  ExportAction from = ExportAction::announce;
+  ExportAction to = ExportAction::announce;
   std::string reason;
 };
 
 struct Proposal {
   Goal goal = Goal::relieve;
-  std::vector<LeverChange> changes;  ///< Empty if absorbing is best.
+  std::vector<ActionChange> changes;  ///< Empty if absorbing is best.
   Forecast without_changes;
   Forecast with_changes;
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "steering/evidence/prepends.hpp"
 #include "steering/planner/whereabouts.hpp"
 #include "steering/planner/worlds.hpp"
 
@@ -14,13 +15,20 @@ namespace {
 enum Rank : std::uint8_t { from_customer, from_peer, from_provider, last_resort };
 
 constexpr double kKmPerKey = 100;
-constexpr double kHiddenMetricKm = 1000;
-constexpr double kIgnoresLengthShare = 0.1;
 constexpr double kDoubtedShare = 0.12;  // Of the atlas's links, each world ranks these one class lower.
 constexpr double kUnseenClientShare = 0.05;
 constexpr int kGuessedProviders = 4;
 constexpr size_t kMaxCustomerOffers = 48;
 constexpr size_t kMaxPeerOffers = 24;
+
+/// Nobody knows how far networks' inner metrics stray from distance, nor how many networks ignore path
+/// length. So the worlds span the range of each.
+double hidden_metric_km(size_t world) {
+  return 400 * std::exp2(0.5 * static_cast<double>(world));
+}
+double ignores_length_share(size_t world) {
+  return 0.03 * static_cast<double>(world * 3 % kLanes);
+}
 
 /// The atlas's networks, our neighbours, and every source that clients came from.
 struct Census {
@@ -43,7 +51,7 @@ struct Census {
 /// internet.
 absl::flat_hash_map<std::uint32_t, Sender> choose_senders(const Census& census, double total_activity,
                                                           Random& random) {
-  constexpr double kQuietSenders = 2000;
+  constexpr double kQuietSenders = 1000;
   constexpr double kBusyShare = 1.0 / 8000;
   const auto count = static_cast<double>(census.graph.size());
   const double unseen_share = total_activity > 0 ? kUnseenClientShare : 1;
@@ -54,8 +62,7 @@ absl::flat_hash_map<std::uint32_t, Sender> choose_senders(const Census& census, 
     double share = unseen_share / count;
     if (sender.seen != nullptr && total_activity > 0)
       share += (1 - unseen_share) * sender.seen->activity / total_activity;
-    double chance = std::min(1.0, std::max(kQuietSenders / count, share / kBusyShare));
-    if (sender.seen != nullptr) chance = std::max(chance, std::min(1.0, kQuietSenders / census.seen.size()));
+    const double chance = std::min(1.0, std::max(kQuietSenders / count, share / kBusyShare));
     if (!random.chance(chance)) continue;
     sender.client_share = static_cast<float>(share / chance);
     sender.network_share = static_cast<float>(1 / count / chance);
@@ -73,6 +80,7 @@ class Sketcher {
         graph_(census_.graph),
         places_(locate_networks(graph_, layout_, census_.hints, random_)),
         senders_(choose_senders(census_, situation.clients.total_activity(), random_)),
+        heeds_prepends_(who_heeds_prepends(layout_, situation.history, situation.clients)),
         worlds_{RouteGraph(layout_.links.size())} {
     for (size_t link = 0; link < layout_.links.size(); ++link) {
       our_links_[neighbour_of(link)].push_back(link);
@@ -139,7 +147,7 @@ class Sketcher {
     const auto hops_of = [&](std::uint32_t customer) { return hops_to_us_[customer]; };
     const int hops = is_our_transit ? 1 : 1 + hops_of(std::ranges::min(customers, {}, hops_of));
     hops_to_us_[network] = hops;
-    const Lanes key_per_hop = draw_key_per_hop();
+    const Lanes key_per_hop = key_per_hop_of(network);
     for (const ZoneIndex zone : places_[network].zones) {
       const NodeIndex node = add_node(zone, key_per_hop);
       hear_our_links(node, network, true);
@@ -151,7 +159,7 @@ class Sketcher {
   void add_downward_nodes(std::uint32_t network) {
     const asmap::Graph::Node& known = graph_[network];
     const auto upward = upward_.find(network);
-    const Lanes key_per_hop = draw_key_per_hop();
+    const Lanes key_per_hop = key_per_hop_of(network);
     const std::vector<std::uint32_t> peers = closest_carriers(known.peers, kMaxPeerOffers);
     const bool cut_off = known.providers.empty() && peers.empty();
     for (size_t index = 0; const ZoneIndex zone : places_[network].zones) {
@@ -164,6 +172,7 @@ class Sketcher {
       for (const std::uint32_t provider : known.providers) hear(node, downward_, provider, from_provider);
       if (fallback) offer(node, *fallback, last_resort);
       downward_[network].push_back(node);
+      if (!known.customers.empty()) worlds_.transits.push_back(node);
       if (zone == places_[network].home) add_sender(network, node);
     }
   }
@@ -172,7 +181,7 @@ class Sketcher {
   void add_unmapped(std::uint32_t network) {
     const std::vector<SiteIndex>& sites = layout_.zones[places_[network].home].sites;
     const NodeIndex fallback = nearest_transit(places_[network].home);
-    const NodeIndex node = add_node(places_[network].home, draw_key_per_hop());
+    const NodeIndex node = add_node(places_[network].home, key_per_hop_of(network));
     for (int guess = 0; guess < kGuessedProviders; ++guess) {
       const std::vector<LinkIndex>& links = layout_.sites[sites[random_.below(sites.size())]].links;
       if (links.empty()) continue;
@@ -211,11 +220,15 @@ class Sketcher {
     worlds_.senders.push_back(sender->second);
   }
 
-  Lanes draw_key_per_hop() {
-    Lanes key_per_hop{};
-    for (size_t world = 0; world < kLanes; ++world)
-      key_per_hop[world] = random_.chance(kIgnoresLengthShare) ? 0 : kKeyPerHop;
-    return key_per_hop;
+  Lanes key_per_hop_of(std::uint32_t network) {
+    if (const auto links = our_links_.find(network); links != our_links_.end()) {
+      if (const auto heeds = heeds_prepends_[layout_.links[links->second.front()].neighbour])
+        return every_lane(*heeds ? kKeyPerHop : 0);
+    }
+    const auto [entry, is_new] = keys_per_hop_.try_emplace(network);
+    for (size_t world = 0; is_new && world < kLanes; ++world)
+      entry->second[world] = random_.chance(ignores_length_share(world)) ? 0 : kKeyPerHop;
+    return entry->second;
   }
 
   /// In each world the node's routers stand beside another of the zone's sites.
@@ -249,11 +262,12 @@ class Sketcher {
     const double zone_km = km_between(node, from);
     RouteGraph::Offer offer{.from = from};
     for (size_t world = 0; world < kLanes; ++world) {
+      const double hidden_km = hidden_metric_km(world);
       const double km =
           from_link ? distance_km(places_of_node_[world], layout_.sites[layout_.links[from].site].location)
-                    : zone_km + random_.uniform(0, 2 * kHiddenMetricKm);
-      offer.bias[world] = static_cast<std::int16_t>(rank * kKeyPerRank +
-                                                    (km + random_.uniform(0, kHiddenMetricKm)) / kKmPerKey);
+                    : zone_km + random_.uniform(0, 2 * hidden_km);
+      offer.bias[world] =
+          static_cast<std::int16_t>(rank * kKeyPerRank + (km + random_.uniform(0, hidden_km)) / kKmPerKey);
       if (!from_link && random_.chance(kDoubtedShare)) offer.bias[world] += kKeyPerRank;
     }
     worlds_.graph.add_offer(node, offer);
@@ -276,6 +290,8 @@ class Sketcher {
   NodesByZone downward_;
   absl::flat_hash_map<ZoneIndex, NodeIndex> nearest_transits_;
   std::array<Location, kLanes> places_of_node_;
+  std::vector<std::optional<bool>> heeds_prepends_;
+  absl::flat_hash_map<std::uint32_t, Lanes> keys_per_hop_;
   Worlds worlds_;
 };
 

@@ -5,38 +5,38 @@
 namespace seawall::steering {
 
 Trial::Trial(std::span<const Worlds> worlds, const Situation& situation)
-    : situation_(situation), layout_(*situation.layout), levers_(situation.start), limits_(situation) {
+    : situation_(situation), layout_(*situation.layout), actions_(situation.start), limits_(situation) {
   for (const Worlds& some : worlds) appraisals_.emplace_back(some, situation);
-  price_levers();
+  price_actions();
 }
 
 /// A link costs more to change the more it has flapped, and stops short of being damped. Only when no transit
 /// has a route is one that may be damped better than none.
-void Trial::price_levers() {
-  const double base = cost_of_change(situation_.goal) * situation_.reluctance;
-  const bool is_unreachable = layout_.sites_with_transit(levers_) == 0;
-  for (size_t link = 0; link < levers_.size(); ++link) {
+void Trial::price_actions() {
+  const double base = cost_of_change(situation_.goal, trouble()) * situation_.change_penalty;
+  const bool is_unreachable = layout_.sites_with_transit(actions_) == 0;
+  for (size_t link = 0; link < actions_.size(); ++link) {
     const FlapPenalty& penalty = situation_.history.penalties[link];
     const double points = std::min(penalty.at(situation_.now).cisco, FlapPenalty::kSuppressAbove.cisco);
     const bool is_needed = is_unreachable && layout_.links[link].transit;
-    std::array<float, kLeverCount>& prices = prices_.emplace_back();
-    for (size_t lever = 0; lever < prices.size(); ++lever) {
-      if (levers_[link] == static_cast<Lever>(lever)) continue;
+    std::array<float, kActionCount>& prices = prices_.emplace_back();
+    for (size_t action = 0; action < prices.size(); ++action) {
+      if (actions_[link] == static_cast<ExportAction>(action)) continue;
       const bool is_allowed =
           !situation_.fixed[link] &&
-          (is_needed || penalty.affords(levers_[link], static_cast<Lever>(lever), situation_.now));
-      prices[lever] = is_allowed ? static_cast<float>(base * (1 + points / 1000)) : -1;
+          (is_needed || penalty.affords(actions_[link], static_cast<ExportAction>(action), situation_.now));
+      prices[action] = is_allowed ? static_cast<float>(base * (1 + points / 500)) : -1;
     }
   }
 }
 
-double Trial::pull(std::span<const Pull> pulls, double limit) {
+double Trial::apply(std::span<const LinkAction> changes, double limit) {
   const Breach before = breach();
   double price = 0;
-  for (const auto& [link, lever] : pulls) {
-    price += prices_[link][static_cast<size_t>(lever)] - prices_[link][static_cast<size_t>(levers_[link])];
-    old_levers_.emplace_back(link, levers_[link]);
-    limits_.set(levers_, link, lever);
+  for (const auto& [link, action] : changes) {
+    price += prices_[link][static_cast<size_t>(action)] - prices_[link][static_cast<size_t>(actions_[link])];
+    old_actions_.emplace_back(link, actions_[link]);
+    limits_.set(actions_, link, action);
   }
   work_ = 0;
   if (breach().is_worse_in_any(before)) return INFINITY;
@@ -45,7 +45,7 @@ double Trial::pull(std::span<const Pull> pulls, double limit) {
   double sum = 0;
   double asked = 0;
   for (Appraisal& appraisal : appraisals_) {
-    sum += appraisal.pull(pulls);
+    sum += appraisal.apply(changes);
     work_ += appraisal.work();
     if (appraisal.takes_a_route()) return INFINITY;
     ++asked;
@@ -57,13 +57,13 @@ double Trial::pull(std::span<const Pull> pulls, double limit) {
 
 void Trial::keep() {
   for (Appraisal& appraisal : appraisals_) appraisal.keep();
-  old_levers_.clear();
+  old_actions_.clear();
 }
 
 void Trial::undo() {
   for (Appraisal& appraisal : appraisals_) appraisal.undo();
-  for (const auto& [link, lever] : old_levers_) limits_.set(levers_, link, lever);
-  old_levers_.clear();
+  for (const auto& [link, action] : old_actions_) limits_.set(actions_, link, action);
+  old_actions_.clear();
 }
 
 double Trial::harm_at(SiteIndex site) const {

@@ -1,4 +1,4 @@
-// The cost of a set of levers once routes have settled, kept up to date as levers are tried and taken back:
+// The cost of a set of actions once routes have settled, kept up to date as actions are tried and taken back:
 // the price of the changes, and the mean of what they do to clients in several sets of worlds.
 #pragma once
 
@@ -13,19 +13,19 @@ class Trial {
   Trial(std::span<const Worlds> worlds, const Situation& situation);
 
   /// Whether the link is ours to set so: it is not fixed, and no neighbour would damp it.
-  [[nodiscard]] bool allows(LinkIndex link, Lever lever) const {
-    return prices_[link][static_cast<size_t>(lever)] >= 0;
+  [[nodiscard]] bool allows(LinkIndex link, ExportAction action) const {
+    return prices_[link][static_cast<size_t>(action)] >= 0;
   }
 
-  /// Pulls levers, each link at most once, and returns how much the cost rose. Follow it with keep() or
+  /// Applies actions, each link at most once, and returns how much the cost rose. Follow it with keep() or
   /// undo(). Only undo() may follow a rise of `limit` or more, which may be a rough one. The rise is infinite
-  /// if the pulls go further past a limit, or take a network's last route.
-  double pull(std::span<const Pull> pulls, double limit = INFINITY);
+  /// if the changes go further past a limit, or take a network's last route.
+  double apply(std::span<const LinkAction> changes, double limit = INFINITY);
   void keep();
   void undo();
 
-  [[nodiscard]] const Levers& levers() const { return levers_; }
-  /// What the last pull took, in offers weighed or their equivalent.
+  [[nodiscard]] const ExportActions& actions() const { return actions_; }
+  /// What the last apply() took, in offers weighed or their equivalent.
   [[nodiscard]] size_t work() const { return work_; }
   /// How much of its site's capacity the link alone takes.
   [[nodiscard]] double fullness_of(LinkIndex link) const { return appraisals_.front().fullness_of(link); }
@@ -37,16 +37,16 @@ class Trial {
   [[nodiscard]] Forecast forecast() const;
 
  private:
-  void price_levers();
+  void price_actions();
 
   const Situation& situation_;
   const Layout& layout_;
   std::vector<Appraisal> appraisals_;
-  Levers levers_;
-  std::vector<std::array<float, kLeverCount>> prices_;  // Negative where it is not allowed.
+  ExportActions actions_;
+  std::vector<std::array<float, kActionCount>> prices_;  // Negative where it is not allowed.
   Limits limits_;
 
-  std::vector<Pull> old_levers_;
+  std::vector<LinkAction> old_actions_;
   size_t work_ = 0;
 };
 

@@ -15,7 +15,6 @@ constexpr float kArrivals = 1;  // Slight, because whole groups of networks are 
 
 // Weights of evidence about business, in customers.
 constexpr float kOurLink = 5;
-constexpr float kPeer = 0.5F;
 constexpr float kLeastBusiness = 3;
 constexpr float kLeastOfEvenShare = 0.4F;
 
@@ -40,7 +39,7 @@ void normalise(std::span<float> row) {
 }
 
 /// Alternates two estimates: a network's home, from where its providers do business and where its clients
-/// arrived; and where it does business, from the homes of its customers and peers and from our links to it.
+/// arrived; and where it does business, from the homes of its customers and from our links to it.
 class Locator {
  public:
   Locator(const asmap::Graph& graph, const Layout& layout, const std::vector<ArrivalHint>& hints)
@@ -119,10 +118,6 @@ class Locator {
       business[zone] = home_[network][zone] + kOurLink * our_links_[network][zone];
     for (const std::uint32_t customer : graph_[network].customers) {
       for (size_t zone = 0; zone < zones_; ++zone) business[zone] += home_[customer][zone];
-    }
-    for (const std::uint32_t peer : graph_[network].peers) {
-      const float weight = kPeer * std::min(1.0F, 20.0F / graph_[network].peers.size());
-      for (size_t zone = 0; zone < zones_; ++zone) business[zone] += weight * home_[peer][zone];
     }
   }
 

@@ -22,8 +22,11 @@ struct Sender {
 
 struct Worlds {
   RouteGraph graph{0};
-  std::vector<Sender> senders;   ///< In the order of their nodes, and at most one for a node.
-  std::vector<ZoneIndex> zones;  ///< By node.
+  std::vector<Sender> senders;      ///< In the order of their nodes, and at most one for a node.
+  std::vector<ZoneIndex> zones;     ///< By node.
+  std::vector<NodeIndex> transits;  ///< The nodes whose choice a network gives its customers.
+  /// By node, if any: what it costs to change the AS path that the node passes on.
+  std::vector<Amounts> path_prices;
   Floods flood_weights = Floods{} + 1.0F / kFloods;  ///< How much each flood counts.
 };
 
@@ -32,6 +35,9 @@ Worlds sketch_worlds(const Situation& situation);
 
 /// Corrects each world's preferences and links until it routes clients where they were seen to arrive.
 void fit_routes(Worlds& worlds, const Situation& situation);
+
+/// Finds the AS paths that some transit would be left without a route for, were it to damp them.
+void price_path_changes(Worlds& worlds, const Situation& situation);
 
 /// Spreads the load measured on each link over the senders behind it.
 void attribute_load(Worlds& worlds, const Situation& situation);

@@ -17,10 +17,9 @@ constexpr double kShortestFrameBits = 84 * 8;
 
 }  // namespace
 
-LoadMeter::LoadMeter(const config::Site& site)
-    : capacity_bps_(site.capacity_gbps * 1e9), capacity_pps_(site.capacity_mpps * 1e6) {
+LoadMeter::LoadMeter(const config::Site& site) : site_(site) {
   for (const config::Neighbour& neighbour : site.neighbours) {
-    links_.push_back({neighbour.capacity_gbps > 0 ? neighbour.capacity_gbps * 1e9 : capacity_bps_});
+    links_.push_back({1e9 * (neighbour.capacity_gbps > 0 ? neighbour.capacity_gbps : site.capacity_gbps)});
   }
 }
 
@@ -58,7 +57,9 @@ void LoadMeter::on_neighbour_counters(size_t link, Sent sent, Instant now) {
   port.ratio_at = now;
   port.ratio_from = before.at;
   port.volume = 0.7 * port.volume + received;
-  port.mismatch = 0.7 * port.mismatch + std::abs(packets - received);
+  // The port leads to this machine alone, or to a switch before all of them.
+  port.mismatch =
+      0.7 * port.mismatch + std::min(std::abs(packets - received), std::abs(packets / machines_ - received));
 }
 
 // Of several ports, ours is the one that sends what we receive.
@@ -87,20 +88,24 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
   for (size_t link = 0; link < links_.size(); ++link) {
     const Received before = std::exchange(links_[link].received, totals[link]);
     if (seconds <= 0 || totals[link].packets < before.packets) continue;
-    const std::uint64_t packets = totals[link].packets - before.packets;
-    const std::uint64_t bytes = totals[link].bytes - before.bytes + kWireBytesPerFrame * packets;
-    sum.bits_per_s += loads[link].bits_per_s = 8 * static_cast<double>(bytes) / seconds;
-    sum.packets_per_s += loads[link].packets_per_s = static_cast<double>(packets) / seconds;
-    const std::uint64_t clean_bytes =
-        totals[link].clean_bytes - before.clean_bytes +
-        kWireBytesPerFrame * (totals[link].clean_packets - before.clean_packets);
-    loads[link].clean_bits_per_s = 8 * static_cast<double>(clean_bytes) / seconds;
+    const auto rate = [&](std::uint64_t Received::* total) {
+      return static_cast<double>(totals[link].*total - before.*total) / seconds;
+    };
+    const auto wire_bps = [&](std::uint64_t Received::* bytes, std::uint64_t Received::* packets) {
+      return 8 * (rate(bytes) + kWireBytesPerFrame * rate(packets));
+    };
+    sum += loads[link] = {.bits_per_s = wire_bps(&Received::bytes, &Received::packets),
+                          .packets_per_s = rate(&Received::packets),
+                          .junk_bits_per_s = wire_bps(&Received::junk_bytes, &Received::junk_packets),
+                          .junk_packets_per_s = rate(&Received::junk_packets),
+                          .clean_bits_per_s = wire_bps(&Received::clean_bytes, &Received::clean_packets)};
   }
 
-  const double site_fullness = std::max(sum.bits_per_s / capacity_bps_, sum.packets_per_s / capacity_pps_);
+  const double site_fullness = machines_ * std::max(sum.bits_per_s / 1e9 / site_.gbps_with(machines_),
+                                                    sum.packets_per_s / 1e6 / site_.mpps_with(machines_));
   for (size_t link = 0; link < links_.size(); ++link) {
     LinkLoad& load = loads[link];
-    const double fullness = std::max(site_fullness, load.bits_per_s / links_[link].capacity_bps);
+    const double fullness = std::max(site_fullness, machines_ * load.bits_per_s / links_[link].capacity_bps);
     std::erase_if(links_[link].ports, [now](const auto& port) { return now - port.second.at > 5min; });
     const Port* port = port_of(link, now);
     // Counters that show no overload may be from before a flood, unless they are of the last few seconds.
@@ -111,6 +116,8 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
       load.bits_per_s *= port->offered_per_sent;
       load.clean_bits_per_s *= port->offered_per_sent;
       load.packets_per_s *= port->offered_per_sent;
+      load.junk_bits_per_s *= port->offered_per_sent;
+      load.junk_packets_per_s *= port->offered_per_sent;
     }
   }
   return loads;

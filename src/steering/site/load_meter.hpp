@@ -19,6 +19,8 @@ struct Received {
   std::uint64_t bytes = 0;
   std::uint64_t clean_packets = 0;  ///< The part that it passed on, as is the next.
   std::uint64_t clean_bytes = 0;
+  std::uint64_t junk_packets = 0;  ///< The part that UpstreamFilter::drop_junk covers, as is the next.
+  std::uint64_t junk_bytes = 0;
 };
 
 /// Totals at one of the neighbour's ports. They wrap, and all ones means "unknown".
@@ -32,6 +34,9 @@ struct Sent {
 class LoadMeter {
  public:
   explicit LoadMeter(const config::Site& site);
+
+  /// This is one of that many machines, over which the routers spread each link's packets.
+  void share_with(size_t machines) { machines_ = machines; }
 
   void on_neighbour_counters(size_t link, Sent sent, Instant now);
 
@@ -63,8 +68,8 @@ class LoadMeter {
   /// The neighbour's port towards us, if its counters are fresh and we can tell which it is.
   [[nodiscard]] const Port* port_of(size_t link, Instant now) const;
 
-  double capacity_bps_;
-  double capacity_pps_;
+  config::Site site_;
+  size_t machines_ = 1;
   std::vector<Link> links_;
   std::optional<Instant> measured_at_;
 };

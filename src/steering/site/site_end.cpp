@@ -11,6 +11,7 @@
 namespace seawall::steering {
 namespace {
 
+constexpr std::uint32_t kStoredFormat = 1;
 constexpr Duration kWaitForOrders = 2s;
 constexpr Duration kRefusalShown = 3s;   // A leader repeats refused orders every second.
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
@@ -21,36 +22,50 @@ bool is_drained(const wire::Orders& orders, const config::MeshConfig& config) {
 }
 
 /// While the site is not drained.
-Lever lever_for(const wire::Orders& orders, const std::string& neighbour) {
-  for (const auto* levers : {&orders.levers(), &orders.kept()}) {
-    if (const auto found = levers->find(neighbour); found != levers->end())
-      return static_cast<Lever>(found->second);
+ExportAction action_for(const wire::Orders& orders, const std::string& neighbour) {
+  for (const auto* actions : {&orders.actions(), &orders.kept()}) {
+    if (const auto found = actions->find(neighbour); found != actions->end())
+      return static_cast<ExportAction>(found->second);
   }
-  return Lever::announce;
+  return ExportAction::announce;
 }
 
-bool lacks_commands(const wire::Orders& orders, const wire::Orders& heard) {
+bool lacks_commands(const wire::Orders& orders, const wire::Orders& heard, const std::string& machine) {
   return std::ranges::any_of(stamps_of(heard), [&, stamps = stamps_of(orders)](const auto& entry) {
     const auto& [subject, stamp] = entry;
-    return (subject == kDrain || orders.levers().contains(subject)) && stamp_of(stamps, subject) < stamp;
+    return (subject == kDrain || subject == drain_of(machine) || orders.actions().contains(subject)) &&
+           stamp_of(stamps, subject) < stamp;
   });
 }
 
-std::pair<std::uint64_t, std::uint64_t> rank_of(const wire::Orders& orders) {
-  return {orders.founded_ms(), orders.term()};
+/// Of all the leaders that the holder of these orders has heard.
+LeaderRank latest_rank(const wire::Orders& held) {
+  return std::max(rank_of(held), {held.heard_founded_ms(), held.heard_term()});
+}
+
+/// Without what their holder has added.
+wire::Orders as_given(wire::Orders held) {
+  held.clear_format();
+  held.clear_owner();
+  held.clear_kept();
+  held.clear_heard_term();
+  held.clear_heard_founded_ms();
+  return held;
 }
 
 std::uint64_t owner_of(const node::Node& node) {
   return node.authority() ^ node.self().id.value;
 }
 
+bool is_sound(const wire::Orders& orders) {
+  const auto is_known = [](const auto& entry) { return entry.second < kActionCount; };
+  return std::all_of(orders.actions().begin(), orders.actions().end(), is_known) &&
+         std::all_of(orders.kept().begin(), orders.kept().end(), is_known);
+}
+
 std::optional<wire::Orders> decode_orders(ByteView payload) {
   auto orders = mesh::decode<wire::Orders>(payload);
-  const auto is_known = [](const auto& entry) { return entry.second < kLeverCount; };
-  const bool good = orders && orders->format() == kWireFormat &&
-                    std::all_of(orders->levers().begin(), orders->levers().end(), is_known) &&
-                    std::all_of(orders->kept().begin(), orders->kept().end(), is_known);
-  return good ? orders : std::nullopt;
+  return orders && is_sound(*orders) ? orders : std::nullopt;
 }
 
 }  // namespace
@@ -60,19 +75,23 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherite
       hooks_(std::move(hooks)),
       orders_file_(node.directories().state / "steering-orders"),
       inherited_(std::move(inherited)),
-      meter_(self()),
+      is_successor_(!inherited_.empty()),
+      machines_in_service_(site().machines.size()),
+      meter_(site()),
       loads_(self().neighbours.size()),
       random_(secret_number()),
-      ticker_(node.loop(), 1s, [this](Instant now) { measure(now); }) {
+      ticker_(node.loop(), 1s, [this](Instant now) { tick(now); }) {
   load_orders();
   listen_for_sflow();
-  node.mesh().on_receive(mesh::Topic::plan, std::bind_front(&SiteEnd::take_orders, this));
+  node.mesh().on_receive(mesh::Topic::plan, std::bind_front(&SiteEnd::take_leaders_orders, this));
+  node.mesh().on_receive(mesh::Topic::siblings, std::bind_front(&SiteEnd::take_siblings, this));
   node.mesh().on_session([this](const mesh::Peer& peer) {
     if (peer.role == config::Role::controller && hooks_.is_on_duty())
       send_report(node_.mesh(), peer.id, report());
+    if (peer.role == config::Role::gateway) tell_siblings(peer.id);
   });
   node.on_reload([this] {
-    meter_ = LoadMeter(self());
+    meter_ = LoadMeter(site());
     loads_.assign(self().neighbours.size(), {});
     sampled_.clear();
     listen_for_sflow();
@@ -96,14 +115,16 @@ void SiteEnd::on_arrival(const IpAddress& client, size_t link) {
 }
 
 bool SiteEnd::has_orders(Instant now) const {
-  return confirmed_ || !inherited_.empty() || now - started_ > kWaitForOrders;
+  const bool knows_siblings = site().machines.size() == 1 ||
+                              siblings_.agreed_orders(node_.config().gateways().size(), now) != nullptr;
+  return confirmed_ || is_successor_ || (knows_siblings && now - started_ > kWaitForOrders);
 }
 
 void SiteEnd::load_orders() {
   try {
     if (!std::filesystem::exists(orders_file_)) return;
     auto stored = decode_orders(as_bytes(read_file(orders_file_)));
-    if (!stored) throw Error("it is damaged, or of another format");
+    if (!stored || stored->format() != kStoredFormat) throw Error("it is damaged, or of another format");
     if (stored->has_owner() && stored->owner() != owner_of(node_)) throw Error("it is another site's");
     orders_ = std::move(*stored);
   } catch (const std::exception& error) {
@@ -112,35 +133,54 @@ void SiteEnd::load_orders() {
   obey();
 }
 
-void SiteEnd::take_orders(const mesh::Peer& from, ByteView payload) {
+void SiteEnd::take_leaders_orders(const mesh::Peer& from, ByteView payload) {
   auto orders = decode_orders(payload);
   if (from.role != config::Role::controller || !orders) return;
-  if (orders->founded_ms() < orders_.founded_ms()) refusing_until_ = Clock::now() + kRefusalShown;
-  if (rank_of(*orders) < rank_of(orders_)) return;
-  if (rank_of(*orders) > rank_of(orders_)) {
-    orders_.set_format(kWireFormat);
-    orders_.set_founded_ms(orders->founded_ms());
-    orders_.set_term(orders->term());
+  if (orders->founded_ms() < latest_rank(orders_).first) refusing_until_ = Clock::now() + kRefusalShown;
+  if (rank_of(*orders) > latest_rank(orders_)) {
+    orders_.set_heard_founded_ms(orders->founded_ms());
+    orders_.set_heard_term(orders->term());
     save_orders();
   }
-  const bool changed = !same_orders(*orders, orders_);
-  if (orders->generation() < orders_.generation() + changed) return;
-  if (orders->names_every_link() && lacks_commands(*orders, orders_)) return;  // 0.2.0 stamps none
-  const bool is_news = orders->generation() > orders_.generation();
-  for (const config::Neighbour& neighbour : self().neighbours) {
-    if (orders->names_every_link() && !orders->levers().contains(neighbour.name))
-      (*orders->mutable_kept())[neighbour.name] =
-          static_cast<std::uint32_t>(lever_for(orders_, neighbour.name));
-  }
-  orders_ = std::move(*orders);
+  if (orders->generation() < orders_.generation() + !same_orders(*orders, orders_)) return;
+  announce::FiltersByNeighbour filters;
+  for (const auto& [neighbour, filter] : orders->filters()) filters[neighbour] = unpack_filter(filter);
+  if (!take_orders(std::move(*orders))) return;
   confirmed_ = true;
+  filters_.take(std::move(filters), orders_.generation(), Clock::now());
+  hooks_.filter(filters_.at(Clock::now()));
+}
+
+void SiteEnd::take_siblings(const mesh::Peer& from, ByteView payload) {
+  auto answer = mesh::decode<wire::Siblings>(payload);
+  if (from.role != config::Role::gateway || !answer || site().machines.size() == 1) return;
+  const Instant now = Clock::now();
+  siblings_.on_answer(from.id, std::move(*answer), now);
+  const wire::Orders* agreed = siblings_.agreed_orders(node_.config().gateways().size(), now);
+  if (agreed != nullptr && is_sound(*agreed) && is_newer(*agreed, orders_) && take_orders(*agreed))
+    filters_.outdate();
+}
+
+bool SiteEnd::take_orders(wire::Orders orders) {
+  if (rank_of(orders) < latest_rank(orders_) || lacks_commands(orders, orders_, self().name)) return false;
+  const bool changed = !same_orders(orders, orders_);
+  const bool is_news = is_newer(orders, orders_);
+  orders.clear_filters();
+  for (const config::Neighbour& neighbour : self().neighbours) {
+    if (orders.names_every_link() && !orders.actions().contains(neighbour.name))
+      (*orders.mutable_kept())[neighbour.name] =
+          static_cast<std::uint32_t>(action_for(orders_, neighbour.name));
+  }
+  orders_ = std::move(orders);
   inherited_.clear();
   obey();
   if (changed) spdlog::info("steering: obeying orders {}", orders_.generation());
   if (is_news) save_orders();
+  return true;
 }
 
 void SiteEnd::save_orders() {
+  orders_.set_format(kStoredFormat);
   orders_.set_owner(owner_of(node_));
   asio::post(saver_, [file = orders_file_, bytes = orders_.SerializeAsString()] {
     try {
@@ -152,20 +192,43 @@ void SiteEnd::save_orders() {
   });
 }
 
+bool SiteEnd::is_machine_drained() const {
+  return std::ranges::count(orders_.drained_machines(), self().name) > 0;
+}
+
 void SiteEnd::obey() {
   announce::Announcements announcements = inherited_;
-  const bool drained = is_drained(orders_, node_.config());
+  const bool drained = is_machine_drained() || is_drained(orders_, node_.config());
   for (const config::Neighbour& neighbour : self().neighbours) {
-    const Lever lever = drained ? Lever::withdraw : lever_for(orders_, neighbour.name);
+    const ExportAction action = drained ? ExportAction::withdraw : action_for(orders_, neighbour.name);
     announcements.try_emplace(neighbour.name,
-                              lever == Lever::withdraw
+                              action == ExportAction::withdraw
                                   ? announce::Announcement{.announced = false}
-                                  : announce::Announcement{.prepends = static_cast<std::uint8_t>(lever)});
+                                  : announce::Announcement{.prepends = static_cast<std::uint8_t>(action)});
   }
   hooks_.announce(std::move(announcements));
   std::set<config::NodeId> common;
   for (const std::uint32_t gateway : orders_.common_gateways()) common.insert({gateway});
   hooks_.prefer_gateways(std::move(common));
+}
+
+void SiteEnd::tell_siblings(config::NodeId gateway) {
+  if (site().machines.size() == 1) return;
+  const std::vector<bool> usable = hooks_.usable();
+  wire::Standing standing;
+  *standing.mutable_orders() = as_given(orders_);
+  standing.set_in_service(!is_machine_drained() &&
+                          (!hooks_.is_on_duty() || std::count(usable.begin(), usable.end(), true) > 0));
+  send_latest(node_.mesh(), gateway, mesh::Topic::siblings, standing.SerializeAsString());
+}
+
+void SiteEnd::tick(Instant now) {
+  for (const mesh::Peer& gateway : node_.mesh().peers(config::Role::gateway)) tell_siblings(gateway.id);
+  machines_in_service_ = siblings_.machines_in_service(site().machines.size(), now);
+  meter_.share_with(machines_in_service_);
+  hooks_.share(machines_in_service_);
+  hooks_.filter(filters_.at(now));
+  if (hooks_.is_on_duty()) measure(now);
 }
 
 void SiteEnd::listen_for_sflow() {
@@ -193,7 +256,6 @@ void SiteEnd::take_sflow(const Endpoint& from, ByteView datagram) {
 }
 
 void SiteEnd::measure(Instant now) {
-  if (!hooks_.is_on_duty()) return;
   std::vector<Received> totals = hooks_.received();
   totals.resize(loads_.size());
   loads_ = meter_.measure(totals, now);
@@ -210,7 +272,7 @@ void SiteEnd::send_reports() {
 }
 
 wire::Report SiteEnd::report() const {
-  wire::Report report = report_loads(self(), loads_);
+  wire::Report report = report_loads(site(), loads_);
   const std::vector<bool> usable = hooks_.usable();
   for (size_t index = 0; index < std::min(loads_.size(), usable.size()); ++index)
     report.mutable_links(static_cast<int>(index))->set_usable(usable[index]);
@@ -219,7 +281,7 @@ wire::Report SiteEnd::report() const {
   report.set_arrivals_per_client(static_cast<float>(arrivals_) /
                                  static_cast<float>(std::max<size_t>(1, sampled_.size())));
   *report.mutable_orders() = orders_;
-  report.set_confirmed(confirmed_);
+  report.set_confirmed(confirmed_ && !filters_.need_repeating(orders_.generation(), Clock::now()));
   for (const config::Gateway* gateway : node_.config().gateways()) report.add_gateways(gateway->id.value);
   return report;
 }
@@ -232,12 +294,15 @@ void SiteEnd::publish() {
     for (size_t index = 0; index < loads_.size(); ++index) {
       const std::string& name = self().neighbours[index].name;
       links.push_back({{"neighbour", name},
-                       {"lever", to_string(lever_for(orders_, name))},
+                       {"lever", to_string(action_for(orders_, name))},
                        {"offered_gbps", loads_[index].bits_per_s / 1e9},
                        {"offered_mpps", loads_[index].packets_per_s / 1e6},
                        {"sflow", meter_.hears(index, Clock::now())}});
     }
-    return http::Json{{"generation", orders_.generation()}, {"links", links}};
+    return http::Json{{"generation", orders_.generation()},
+                      {"drained", is_machine_drained()},
+                      {"machines_in_service", machines_in_service_},
+                      {"links", links}};
   });
   node_.add_metrics([this](node::Metrics& metrics) {
     for (size_t index = 0; index < loads_.size(); ++index) {

@@ -1,5 +1,6 @@
-// Steering at a site. It reports load and arrivals each second, and announces what the leading controller
-// orders. It never sheds load by itself: without a leader the last orders stand, through restarts too.
+// Steering at a site's machine. It reports load and arrivals each second, and announces what the leading
+// controller orders. It never sheds load by itself: without a leader the last orders stand, through restarts
+// too.
 #pragma once
 
 #include <boost/asio/thread_pool.hpp>
@@ -8,8 +9,10 @@
 #include "announce/announcement.hpp"
 #include "mesh/udp_socket.hpp"
 #include "node/node.hpp"
+#include "steering/site/held_filters.hpp"
 #include "steering/site/load_meter.hpp"
-#include "steering/wire.hpp"
+#include "steering/site/siblings.hpp"
+#include "steering/upstream/filter.hpp"
 
 namespace seawall::steering {
 
@@ -26,9 +29,13 @@ class SiteEnd {
     std::function<bool()> is_on_duty = [] { return true; };
     /// Takes the gateways that every announcing site knows, or none if that is not known.
     std::function<void(std::set<config::NodeId>)> prefer_gateways = [](const auto&) {};
+    /// Each second: among how many machines the site's traffic is spread, counting this one.
+    std::function<void(size_t machines)> share = [](size_t) {};
+    /// What the leader would have each neighbour filter. It may repeat itself.
+    std::function<void(announce::FiltersByNeighbour)> filter = [](const auto&) {};
   };
 
-  /// `inherited` is what a predecessor announced. It stands until the leader has spoken.
+  /// `inherited` is what a predecessor announced. It stands until orders come.
   SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited = {});
   /// Waits for the orders to reach the disk.
   ~SiteEnd();
@@ -38,13 +45,20 @@ class SiteEnd {
   /// A packet of an open connection has come in on this link.
   void on_arrival(const IpAddress& client, size_t link);
 
-  /// False just after a start, while the leader may yet say that the disk's orders are out of date.
+  /// False just after a start, while the leader or a sibling may yet say that the disk's orders are old.
   [[nodiscard]] bool has_orders(Instant now) const;
 
  private:
-  [[nodiscard]] const config::Site& self() const { return *node_.config().find_site(node_.self().id); }
+  [[nodiscard]] const config::Machine& self() const { return *node_.config().find_machine(node_.self().id); }
+  [[nodiscard]] const config::Site& site() const { return *node_.config().find_site(self().site); }
   void load_orders();
-  void take_orders(const mesh::Peer& from, ByteView payload);
+  void take_leaders_orders(const mesh::Peer& from, ByteView payload);
+  void take_siblings(const mesh::Peer& from, ByteView payload);
+  /// False if a later leader has been heard, or they lack a command that the present ones have.
+  bool take_orders(wire::Orders orders);
+  [[nodiscard]] bool is_machine_drained() const;
+  void tell_siblings(config::NodeId gateway);
+  void tick(Instant now);
   void save_orders();
   void obey();
   void listen_for_sflow();
@@ -58,10 +72,15 @@ class SiteEnd {
   Path orders_file_;
   wire::Orders orders_;
   announce::Announcements inherited_;
+  bool is_successor_;
   asio::thread_pool saver_{1};  // A stalled disk must not stall the site.
   bool confirmed_ = false;
   Instant refusing_until_;  // It has lately had orders from a store that was replaced.
+  HeldFilters filters_;
   Instant started_ = Clock::now();
+
+  Siblings siblings_;
+  size_t machines_in_service_;
 
   LoadMeter meter_;
   std::vector<LinkLoad> loads_;

@@ -26,28 +26,78 @@ Cluster::Cluster(config::MeshConfig mesh, Random& random)
       processes_(size()) {}
 
 void Cluster::start(size_t node) {
-  Process& process = *(processes_[node] = std::make_unique<Process>(random_()));
+  Process& process = *(processes_[node] = std::make_unique<Process>());
   network.start(node);
   process.voter.emplace(id_of(node), random_(), disks[node], Voter::Settings{.page_bytes = page_bytes});
   if (node < gateway_count) {
     process.governor.emplace(id_of(node), config, random_(), time.now());
-    process.owner.emplace(
-        process.run,
-        Owner::Links{
-            [=, this](NodeId to) { return network.reachable(node, to.value); },
-            [=, this](NodeId to, std::string_view bytes) { send(node, to.value, std::string(bytes)); },
-            [=, this](const Attempt& attempt) { unsent_[node][attempt.number] = attempt; }});
-    for (const auto& [number, orphan] : std::exchange(unsent_[node], {})) process.orphans.push_back(orphan);
+    process.shards.resize(shards);
+    for (size_t index = 0; index < shards; ++index) start_shard(node, index);
   }
   tick(node);
 }
 
 void Cluster::kill(size_t node) {
-  for (const std::string& key : processes_[node]->keys_seen) history.keys[key].owner_died = true;
+  for (const ShardPtr& shard : processes_[node]->shards) end_shard(*shard);
   if (random_.chance(0.5)) unsent_.erase(node);
   network.kill(node);
   disks[node].crash();
   processes_[node].reset();
+}
+
+void Cluster::start_shard(size_t gateway, size_t index) {
+  std::vector<ShardPtr>& all = processes_[gateway]->shards;
+  Shard& shard = *(all[index] = std::make_shared<Shard>(random_(), gateway));
+  const auto is_reachable = [=, this](NodeId to) { return network.reachable(gateway, to.value); };
+  const auto send_batch = [=, this, &shard](NodeId to, std::string_view bytes) {
+    enqueue(gateway, shard.last_out,
+            [=, this, batch = std::string(bytes)] { send(gateway, to.value, batch); });
+  };
+  const auto note = [=, this](const Attempt& made) { unsent_[gateway][made.owner_run][made.number] = made; };
+  shard.owner.emplace(shard.run, Owner::Links{is_reachable, send_batch, note}, shards);
+  std::erase_if(unsent_[gateway], [&](const auto& left) {
+    const auto is_its_owner = [&](const ShardPtr& one) {
+      return one && !one->is_dead && one->run == left.first;
+    };
+    if (std::ranges::any_of(all, is_its_owner)) return false;
+    for (const auto& [number, orphan] : left.second) shard.orphans.push_back(orphan);
+    return true;
+  });
+  if (processes_[gateway]->roster.version() > 0) tell_roster(all[index]);
+}
+
+void Cluster::end_shard(Shard& shard) {
+  for (const std::string& key : shard.keys_seen) history.keys[key].owner_died = true;
+  shard.is_dead = true;
+}
+
+void Cluster::kill_shard(size_t gateway, size_t index) {
+  Shard& shard = *processes_[gateway]->shards[index];
+  if (shard.is_dead) return;
+  end_shard(shard);
+  network.after(gateway, from_seconds(random_.exponential(0.02)), [=, this] { start_shard(gateway, index); });
+}
+
+void Cluster::enqueue(size_t gateway, Instant& last, Network::Action action) {
+  if (shards == 1) return action();
+  last = std::max(last + 1ns, time.now() + from_seconds(random_.exponential(0.01)));
+  network.after(gateway, last - time.now(), std::move(action));
+}
+
+void Cluster::tell(const ShardPtr& shard, const std::function<void(Shard&)>& news) {
+  enqueue(shard->gateway, shard->last_in, [=] {
+    if (shard->is_dead) return;
+    news(*shard);
+    shard->owner->flush();
+  });
+}
+
+void Cluster::tell_roster(const ShardPtr& shard) {
+  tell(shard, [roster = processes_[shard->gateway]->roster](Shard& told) {
+    told.owner->set_layout(Layout(roster));
+    for (const Attempt& orphan : std::exchange(told.orphans, {}))
+      told.owner->settle({orphan}, State::released);
+  });
 }
 
 void Cluster::set_listed(size_t gateway, bool listed) {
@@ -89,9 +139,9 @@ void Cluster::tick(size_t node) {
   step_voter(node);
   if (++process.ticks % 2 == 0)
     send(node, size() - 1, wrap(Kind::health, health_of(process.synced, ledger::hash_of(wish_))));
-  if (process.owner) {
-    process.owner->tick(time.now());
-    process.owner->flush();
+  if (node < gateway_count) {
+    for (const ShardPtr& shard : process.shards)
+      tell(shard, [this](Shard& told) { told.owner->tick(time.now()); });
     for (const auto& [to, report] : process.governor->tick(time.now()).reports) {
       network.send_datagram(node, to.value, [=, this] {
         processes_[to.value]->governor->supervisor.handle_report(id_of(node), report, time.now());
@@ -129,7 +179,8 @@ void Cluster::handle_session(size_t at, size_t peer) {
   process.heard.erase(id_of(peer));
   process.inbox.push_back({id_of(peer)});
   step_voter(at);
-  if (process.owner) process.owner->handle_session(id_of(peer));
+  for (const ShardPtr& shard : process.shards)
+    tell(shard, [peer](Shard& told) { told.owner->handle_session(id_of(peer)); });
 }
 
 void Cluster::send(size_t from, size_t to, std::string bytes) {
@@ -144,8 +195,11 @@ void Cluster::receive(size_t from, size_t to, const std::string& bytes) {
   } else if (envelope.kind == Kind::health) {
     process.heard[id_of(from)] = *parse<Health>(envelope.body);
   } else if (envelope.kind == Kind::reply) {
-    process.owner->handle_reply(id_of(from), envelope.body, time.now());
-    process.owner->flush();
+    // Each must know its own, as a shard gets those that were meant for the one before it.
+    for (const ShardPtr& shard : process.shards)
+      tell(shard, [=, this](Shard& told) {
+        told.owner->handle_reply(id_of(from), unwrap(bytes)->body, time.now());
+      });
   } else if (envelope.kind == Kind::survey_reply) {
     const SurveyReply reply = *parse<SurveyReply>(envelope.body);
     for (std::string_view items = reply.attempts(); const auto item = take_item(items);) {
@@ -166,25 +220,26 @@ void Cluster::follow(size_t node, const Roster& roster) {
     if (peer != node) send(node, peer, message);
   }
   process.inbox.push_back({id_of(node), message});
-  if (!process.owner) return;
-  process.owner->set_layout(Layout(roster));
-  for (const Attempt& orphan : std::exchange(process.orphans, {}))
-    process.owner->settle({orphan}, State::released);
-  process.owner->flush();
+  for (const ShardPtr& shard : process.shards) tell_roster(shard);
 }
 
 // As on the voter's thread: nothing leaves until the sync is over, and what arrives meanwhile waits.
 void Cluster::step_voter(size_t node) {
   Process& process = *processes_[node];
   if (process.syncing) return;
-  const Letters letters = process.voter->step(std::exchange(process.inbox, {}), time.now());
+  std::vector<LetterView> inputs;
+  for (const auto& [from, bytes] : process.inbox) inputs.push_back({from, bytes});
+  const bool more_follows = !inputs.empty() && random_.chance(0.2);
+  const Letters letters = process.voter->step(inputs, time.now(), more_follows);
+  process.inbox.clear();
   process.syncing = true;
   network.after(node, from_seconds(random_.exponential(0.005)), [=, this, &process] {
     disks[node].finish_sync();
     process.syncing = false;
-    if (process.ticks % 2 == 1) process.synced = process.voter->status();
+    if (process.ticks % 2 == 1 && !more_follows) process.synced = process.voter->status();
     for (const auto& [to, bytes] : letters) send(node, to.value, bytes);
-    if (!process.inbox.empty() || process.voter->next_step() < time.now() + 50ms) step_voter(node);
+    if (more_follows || !process.inbox.empty() || process.voter->next_step() < time.now() + 50ms)
+      step_voter(node);
   });
 }
 
@@ -196,7 +251,9 @@ void Cluster::serve(size_t gateway) {
 std::set<Key> Cluster::survey() {
   Survey survey;
   survey.set_limit(10'000);
-  for (const auto& process : processes_) survey.add_live_runs(process->run);
+  for (const auto& process : processes_) {
+    for (const ShardPtr& shard : process->shards) survey.add_live_runs(shard->run);
+  }
   for (size_t voter = 0; voter < size(); ++voter) send(0, voter, wrap(Kind::survey, survey));
   time.run_for(1s);
   return std::exchange(surveyed_, {});
@@ -204,41 +261,45 @@ std::set<Key> Cluster::survey() {
 
 void Cluster::request(size_t gateway, const std::string& key) {
   network.after(gateway, {}, [=, this] {
-    if (key.empty()) return forward(gateway, key, std::nullopt);
-    claim(gateway, key, Request::claim, time.now());
+    const ShardPtr shard = processes_[gateway]->shards[random_.below(shards)];
+    if (key.empty()) return forward(shard, key, std::nullopt);
+    if (!shard->is_dead) claim(shard, key, Request::claim, time.now());
   });
 }
 
-void Cluster::claim(size_t gateway, const std::string& key, Request request, Instant began) {
+void Cluster::claim(const ShardPtr& by, const std::string& key, Request request, Instant began) {
+  const size_t gateway = by->gateway;
   Attempt attempt{
       .key = hash_of(key), .origin = origin_id(config.gateways()[gateway]->origin), .request = request};
   attempt.set_binding(keyring_.binding_of({.key = key}));
-  const auto on_finding = [=, this](Finding finding) {
+  const auto on_finding = [=, this, shard = std::weak_ptr(by)](Finding finding) {
     const Verdict verdict =
         judge(finding, attempt.key, attempt.binding(), keyring_, [](std::uint64_t) { return true; });
     // Bolder than a gateway, which would not repeat a request that is still running.
     if (key[0] == kRepeatable && request == Request::claim && !finding.won &&
         origin_for_repeat(finding.rivals) == attempt.origin)
-      return claim(gateway, key, Request::repeat, began);
+      return claim(shard.lock(), key, Request::repeat, began);
     History::OfKey& seen = history.keys[key];
     seen.verdicts.push_back(verdict);
     seen.longest_wait = std::max(seen.longest_wait, time.now() - began);
     if (verdict == Verdict::replay) seen.replays.push_back(finding.answer);
-    if (verdict == Verdict::proceed) forward(gateway, key, finding.won);
+    if (verdict == Verdict::proceed) forward(shard.lock(), key, finding.won);
   };
-  Process& process = *processes_[gateway];
-  process.keys_seen.insert(key);
-  process.owner->claim(attempt, keyring_.seal_note(attempt.key, {.key = key}, 0), on_finding, time.now());
-  process.owner->flush();
+  by->keys_seen.insert(key);
+  by->owner->claim(attempt, keyring_.seal_note(attempt.key, {.key = key}, 0), on_finding, time.now());
+  by->owner->flush();
 }
 
-void Cluster::forward(size_t gateway, const std::string& key, const std::optional<Ticket>& ticket) {
+void Cluster::forward(const ShardPtr& by, const std::string& key, const std::optional<Ticket>& ticket) {
+  const size_t gateway = by->gateway;
   const auto on_permit = [=, this](admission::Decision decision) {
-    if (decision.is_refusal()) return settle(gateway, ticket, State::released);
-    if (ticket) unsent_[gateway].erase(ticket->attempt.number);
+    if (decision.is_refusal()) return settle(by, ticket, State::released);
+    // The permit of a shard that has died goes to a request without a key.
+    const std::optional<Ticket> sent = by->is_dead ? std::nullopt : ticket;
+    if (sent) unsent_[gateway][by->run].erase(sent->attempt.number);
     // A pause can fall between the permit and the write, which is sometimes held up by a slow client.
     const Duration hesitation = from_seconds(random_.exponential(slow_clients_s));
-    network.after(gateway, hesitation, [=, this] { receive_at_application(gateway, key, ticket); });
+    network.after(gateway, hesitation, [=, this] { receive_at_application(by, key, sent); });
   };
   admission::Shard& shard = processes_[gateway]->governor->shard;
   const admission::Decision screened = shard.screen(kRequest, 0s, time.now());
@@ -246,8 +307,9 @@ void Cluster::forward(size_t gateway, const std::string& key, const std::optiona
   serve(gateway);
 }
 
-void Cluster::receive_at_application(size_t gateway, const std::string& key,
+void Cluster::receive_at_application(const ShardPtr& by, const std::string& key,
                                      const std::optional<Ticket>& ticket) {
+  const size_t gateway = by->gateway;
   const std::string answer = std::to_string(random_());
   const Duration transit = from_seconds(random_.uniform(0, 0.02));
   time.after(transit, [=, this] {
@@ -259,15 +321,15 @@ void Cluster::receive_at_application(size_t gateway, const std::string& key,
   network.after(gateway, transit + from_seconds(random_.exponential(0.01)), [=, this] {
     processes_[gateway]->governor->shard.mark_read(kRequest, time.now());
     processes_[gateway]->governor->shard.finish(kRequest);
-    settle(gateway, ticket, random_.chance(lost_share) ? State::lost : State::answered, answer);
+    settle(by, ticket, random_.chance(lost_share) ? State::lost : State::answered, answer);
     serve(gateway);
   });
 }
 
-void Cluster::settle(size_t gateway, const std::optional<Ticket>& ticket, State state,
+void Cluster::settle(const ShardPtr& by, const std::optional<Ticket>& ticket, State state,
                      const std::string& answer) {
-  if (!ticket) return;
-  Owner& owner = *processes_[gateway]->owner;
+  if (!ticket || by->is_dead) return;
+  Owner& owner = *by->owner;
   owner.settle(
       *ticket, state,
       state == State::answered ? keyring_.seal(ticket->attempt.key, ticket->attempt.binding(), answer) : "");

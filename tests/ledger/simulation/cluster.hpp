@@ -3,10 +3,10 @@
 // stand-ins.
 #pragma once
 
-#include "admission/governor.hpp"
 #include "ledger/placement.hpp"
 #include "ledger/verdict.hpp"
 #include "ledger/voter.hpp"
+#include "tests/admission/governor.hpp"
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/simulation/network.hpp"
 
@@ -20,7 +20,7 @@ struct History {
     std::vector<std::string> replays;
     std::vector<ledger::Verdict> verdicts;
     Duration longest_wait{};
-    /// A gateway that had seen the key was killed, and may have left a claim behind.
+    /// A shard that had seen the key was killed, and may have left a claim behind.
     bool owner_died = false;
   };
 
@@ -38,6 +38,8 @@ class Cluster {
 
   void start(size_t node);
   void kill(size_t node);
+  /// One of a gateway's shards dies, and another takes its place a moment later.
+  void kill_shard(size_t gateway, size_t index);
   /// Takes a gateway out of every node's file, or puts it back. It may go on running.
   void set_listed(size_t gateway, bool listed);
   /// An empty key means none.
@@ -58,6 +60,7 @@ class Cluster {
   std::map<std::string, bool> retirements;
   size_t waived_ranges = 0;
   size_t page_bytes = 64 << 10;
+  size_t shards = 1;  ///< At each gateway.
   test::VirtualTime time;
   std::vector<ledger::FakeStore> disks;
   Network network;
@@ -66,21 +69,37 @@ class Cluster {
   double lost_share = 0.05;       ///< Of answers.
 
  private:
-  struct Process {
+  /// It has a queue of its own each way, so its messages overtake those of its siblings and of its gateway.
+  struct Shard {
     std::uint64_t run = 0;
+    size_t gateway = 0;
+    bool is_dead = false;
+    std::optional<ledger::Owner> owner;
+    std::set<std::string> keys_seen;
+    std::vector<ledger::Attempt> orphans;
+    Instant last_out;
+    Instant last_in;
+  };
+  using ShardPtr = std::shared_ptr<Shard>;
+
+  struct Process {
     ledger::Roster roster;
     std::optional<ledger::Voter> voter;
     ledger::Letters inbox;
     ledger::Voter::Status synced;  ///< As of its last sync.
     bool syncing = false;
     int ticks = 0;
-    std::optional<ledger::Owner> owner;
+    std::vector<ShardPtr> shards;
     std::optional<admission::Governor> governor;
-    std::set<std::string> keys_seen;
-    std::vector<ledger::Attempt> orphans;
     std::map<ledger::NodeId, ledger::Health> heard;
   };
 
+  void start_shard(size_t gateway, size_t index);
+  void end_shard(Shard& shard);
+  /// Runs it after the shard's earlier ones in that queue, and a little late if it is one of several.
+  void enqueue(size_t gateway, Instant& last, Network::Action action);
+  void tell(const ShardPtr& shard, const std::function<void(Shard&)>& news);
+  void tell_roster(const ShardPtr& shard);
   void tick(size_t node);
   void place(size_t controller);
   void handle_session(size_t at, size_t peer);
@@ -89,11 +108,11 @@ class Cluster {
   void follow(size_t node, const ledger::Roster& roster);
   void step_voter(size_t node);
   void serve(size_t gateway);
-  void claim(size_t gateway, const std::string& key, ledger::Request request, Instant began);
-  void forward(size_t gateway, const std::string& key, const std::optional<ledger::Ticket>& ticket);
-  void receive_at_application(size_t gateway, const std::string& key,
+  void claim(const ShardPtr& by, const std::string& key, ledger::Request request, Instant began);
+  void forward(const ShardPtr& by, const std::string& key, const std::optional<ledger::Ticket>& ticket);
+  void receive_at_application(const ShardPtr& by, const std::string& key,
                               const std::optional<ledger::Ticket>& ticket);
-  void settle(size_t gateway, const std::optional<ledger::Ticket>& ticket, ledger::State state,
+  void settle(const ShardPtr& by, const std::optional<ledger::Ticket>& ticket, ledger::State state,
               const std::string& answer = {});
 
   Random& random_;
@@ -104,8 +123,8 @@ class Cluster {
   std::string last_inputs_;
   std::set<ledger::Key> surveyed_;
   std::vector<std::unique_ptr<Process>> processes_;
-  /// By gateway and attempt. Like ledger::Unsent, it outlives a crash but not a power cut.
-  std::map<size_t, std::map<std::uint64_t, ledger::Attempt>> unsent_;
+  /// By gateway, run and attempt. Like ledger::Unsent, it outlives a crash but not a power cut.
+  std::map<size_t, std::map<std::uint64_t, std::map<std::uint64_t, ledger::Attempt>>> unsent_;
 };
 
 }  // namespace seawall::simulation

@@ -41,6 +41,7 @@ void Nemesis::strike() {
   for (size_t node = 0; node < cluster_.size(); ++node)
     backups_[node].push_back(cluster_.disks[node].image());
   const size_t node = any_node();
+  if (node < cluster_.gateway_count && cluster_.shards > 1 && random_.chance(0.5)) crash_shard(node);
   const std::uint64_t draw = random_.below(46);
   if (draw < 14) {
     crash(node, true);
@@ -74,6 +75,12 @@ void Nemesis::crash(size_t node, bool may_lose) {
     note("start", node);
     cluster_.start(node);
   });
+}
+
+void Nemesis::crash_shard(size_t gateway) {
+  if (!cluster_.network.is_up(gateway)) return;
+  note("kill a shard of", gateway);
+  cluster_.kill_shard(gateway, random_.below(cluster_.shards));
 }
 
 void Nemesis::crash_origin(size_t node) {

@@ -17,6 +17,7 @@ class Nemesis {
  private:
   void strike();
   void crash(size_t node, bool may_lose_disk);
+  void crash_shard(size_t gateway);
   void lose_disk(size_t node);
   [[nodiscard]] bool may_lose_disk(size_t node);
   void pause(size_t node);

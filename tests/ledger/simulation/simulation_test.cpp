@@ -27,6 +27,7 @@ class Run {
       : random_(seed), cluster_(draw_mesh(random_), random_), nemesis_(cluster_, random_) {
     cluster_.slow_clients_s = random_.chance(0.3) ? 0.7 : 0.001;
     cluster_.page_bytes = random_.chance(0.5) ? 300 : cluster_.page_bytes;
+    cluster_.shards = random_.chance(0.5) ? 1 : 3;
     for (size_t node = 0; node < cluster_.size(); ++node) cluster_.start(node);
     storm();
     nemesis_.stop();

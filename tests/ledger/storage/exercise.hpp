@@ -78,21 +78,31 @@ class Exercise {
     const std::optional<std::string> head = other.open();
     if (other.has_lost_keys()) throw Damage("it says that it has lost keys");
     if (committed.is_at(other, head)) return committed;
-    if (is_committing_ && current.is_at(other, head)) return current;
+    if (committing_ && committing_->is_at(other, head)) return *committing_;
     throw WrongAnswer("it opened at {} with head {}, after commit {}", other.end(), head.value_or("none"),
                       committed.commits);
   }
 
   void reopen() {
     committed = current = Reference(open(store));
-    is_committing_ = false;
+    committing_.reset();
   }
 
-  /// Some changes and a commit.
+  /// Some changes and a commit. Sometimes they are made while an earlier commit is being written.
   void step() {
+    const bool overlaps = random.chance(0.3);
+    if (overlaps) {
+      append();
+      begin_commit();
+      store.start_commit();
+    }
     do {
       append();
     } while (random.chance(0.7));
+    if (overlaps) {
+      store.finish_commit();
+      end_commit();
+    }
     if (random.chance(0.2)) store.set_head(current.head.emplace(std::to_string(random())));
     if (random.chance(0.1)) store.cut();
     if (random.chance(0.1) && current.log.size() > kept_records) {
@@ -100,11 +110,9 @@ class Exercise {
       current.blobs_begin = std::max(current.blobs_begin, current.log[current.begin + kept_records / 2].blob);
       store.expire(current.begin, current.blobs_begin);
     }
-    ++current.commits;
-    is_committing_ = true;
+    begin_commit();
     store.commit();
-    is_committing_ = false;
-    committed = current;
+    end_commit();
   }
 
   Random random;
@@ -117,6 +125,12 @@ class Exercise {
   Reference current;
 
  private:
+  void begin_commit() {
+    ++current.commits;
+    committing_ = current;
+  }
+  void end_commit() { committed = *std::exchange(committing_, std::nullopt); }
+
   void append() {
     Key key{};
     for (auto& byte : key) byte = random();
@@ -144,7 +158,7 @@ class Exercise {
     return id;
   }
 
-  bool is_committing_ = false;
+  std::optional<Reference> committing_;
 };
 
 }  // namespace seawall::ledger::storage

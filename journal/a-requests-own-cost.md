@@ -1,0 +1,64 @@
+# What the proxy itself spends on a request
+
+## The problem
+
+A keyed request, with its tunnel and claim, should cost at most 1.25 times what nginx alone spends. So TLS, HTTP and hiding must come well under nginx.
+
+## Measuring on a noisy machine
+
+The same program's CPU time drifted by up to half from one minute to the next, which is more than most changes gain. Three ways around that worked:
+
+- Run both variants on one core at the same time, and compare thread times. On two cores, a change that gained 15% showed as a loss of 15%.
+- In one program, let the variants take turns of a few milliseconds.
+- In a profile, divide by the samples in the kernel, whose work a change in user space leaves alone.
+
+## The profile
+
+On 12,000 cold connections, no function of the proxy was above 1%. Its time goes to cache misses, since a request sleeps for 110 ms while its key is
+claimed. The two large items were the allocator, at a sixth of the old worker, and the handshakes of one request in 23.
+
+| Change | What it gained by itself |
+| --- | --- |
+| [Keys in place of OpenSSL's session](tls-records.md) | 5.6 µs a request in memory, and 6% of the worker |
+| AES-128 with SHA-256 | 25 µs a handshake |
+| tcmalloc in shards | See below |
+| Hiding by bit masks | 1.7 times the speed on long answers, and a sixth off a 600 B one |
+| Reads of 33 KB, TLS writes of 64 KB, one `Date` a second, no `printf` for addresses | Not measured singly. The last two were under 1% of the profile |
+
+## The allocator
+
+| In a shard, on cold connections | Its share of the samples |
+| --- | --- |
+| glibc | 9.4% |
+| glibc with `tcache_count=4096` | 6.3% |
+| mimalloc 2.0 | 6 to 7%. Large pages changed nothing |
+| tcmalloc, from gperftools | 3.5%, for 4 MB more a process |
+
+mimalloc was the first guess, and its time was in `operator new` itself. The likely cause is that it uses up a page's free list before it reuses a block, so most blocks
+are cold. tcmalloc hands out the block that was freed last. Against its time in the kernel, a shard then took 8%, 8% and 19% less in three pairs of runs.
+
+It is preloaded into shards, and not linked into the program, because controllers give memory back through glibc's `malloc_trim`.
+
+## Hiding
+
+The search tested 16 places at once, with one unaligned load and comparison for each byte that a place looks at.
+
+| Option | Against the old search |
+| --- | --- |
+| Also demand an address's third separator, which rules out dates | No gain seen: the extra comparisons cost what they saved |
+| That, with 32 places and AVX2 | 1.15 times, at 130 instructions a step |
+| Classify 64 bytes once into bit masks, and shift those | 1.7 times. Chosen |
+| That, with a second copy for AVX2 | 1.8 times, not worth the dispatch |
+
+## What is left
+
+In a shard at 3,300 keyed requests a second, on the kernel's TCP, half of the time is in the kernel. OpenSSL has 15%, most of it handshakes, and the proxy's
+own code 10%. The read that checks a pooled connection before its reuse stays: without it, more requests would have an unknown outcome.
+
+## The benchmark
+
+- Its clients use the lab's TLS, whose handshake is far cheaper than OpenSSL's client, and a run says when they offered less than was due.
+- Steps of 26% could not tell 85% of linear from 100%, so a ladder now narrows to 6%.
+- One overloaded step left nginx without ports for the next, until its namespace reused them.
+- Sixty idle sites took two of eight cores, and their control traffic a large part of a one-core gateway. So a small machine gets its part of the sites. The fixed cost of supervisor and
+  voters still weighs far more on one core than on eighteen, which makes the small form pessimistic.

@@ -1,0 +1,110 @@
+// What a gateway's shards count together, in memory that they all map. So its limits are exact however many
+// shards there are, and no thread has to see every request.
+#pragma once
+
+#include <string_view>
+
+#include "admission/bucket.hpp"
+#include "admission/permit_pool.hpp"
+#include "base/address.hpp"
+
+namespace seawall::admission {
+
+using ShardIndex = std::uint8_t;
+/// The supervisor's process has a Shard too, for its health checks and the permits that it inherits.
+constexpr ShardIndex kSupervisorsShard = 255;
+
+/// Zeroed memory is its initial state.
+class Counts {
+ public:
+  /// Once so many have been seen, further ones share the numbers of others.
+  static constexpr size_t kServices = 1024;
+  static constexpr size_t kApplications = 4096;
+
+  /// A number of requests or connections. Each shard's part is kept too, to be taken off when it dies.
+  using Gauge = size_t;
+  static constexpr Gauge kConnections = 0;
+  static constexpr Gauge kUploads = 1;
+  static constexpr Gauge kUnfinishedUploads = 2;
+  static constexpr Gauge kUnreadLasting = 3;  ///< Unread, and not brief.
+  static constexpr Gauge kUnread = 4;
+  static constexpr Gauge kWaiting = 5;
+  static constexpr Gauge waiting_with(Weight weight) { return kWaiting + 1 + weight; }
+  static constexpr Gauge in_flight_for(size_t service) { return kFirstOfServices + 3 * service; }
+  static constexpr Gauge unread_for(size_t service) { return in_flight_for(service) + 1; }
+  static constexpr Gauge unread_lasting_for(size_t service) { return in_flight_for(service) + 2; }
+  /// The part of a gauge that one source or route holds. It includes any others with the same hash, which
+  /// outsiders cannot work out.
+  [[nodiscard]] Gauge part_of(Gauge whole, std::uint64_t holder) const;
+
+  /// The supervisor writes it. It lowers it before it looks at what is held, and a shard takes a permit
+  /// before it looks at this, so one of the two always sees the other.
+  struct Limit {
+    std::atomic<int> own;      ///< Permits, out of the gateway's own share.
+    std::atomic<int> permits;  ///< With those that it has borrowed. It holds only `until` then.
+    std::atomic<Instant> until;
+  };
+
+  /// What one shard has sent to one application. Only that shard writes it while it lives.
+  struct Sent {
+    std::atomic<int> unread;
+    std::atomic<std::uint32_t> service;  ///< Of the last request.
+    std::atomic<Instant> last_read;
+  };
+
+  /// Every process gets the same number for a name, and no reload changes it.
+  size_t number_of(std::string_view service);
+  size_t number_of(const Endpoint& application);
+
+  [[nodiscard]] int operator[](Gauge gauge) const { return totals_[gauge]; }
+  void add(ShardIndex shard, Gauge gauge, int amount) {
+    if (amount == 0) return;
+    parts_[shard][gauge] += amount;
+    totals_[gauge] += amount;
+  }
+  /// To a gauge, and to one holder's part of it.
+  void add(ShardIndex shard, Gauge gauge, std::uint64_t holder, int amount) {
+    add(shard, gauge, amount);
+    add(shard, part_of(gauge, holder), amount);
+  }
+  /// For a shard that has died. Its unread permits come free, so first take others for those that it has
+  /// sent.
+  void remove(ShardIndex shard);
+
+  /// Whether a gauge may grow by one. The more a source holds, the more it must leave free for the others.
+  [[nodiscard]] bool has_room(Gauge gauge, std::uint64_t source, double most) const;
+  [[nodiscard]] int permits(Instant now) const {
+    return now < limit.until.load() ? limit.permits : limit.own;
+  }
+  /// The waiting requests that are lighter than `weight`.
+  [[nodiscard]] int waiting_below(Weight weight) const {
+    int count = 0;
+    if ((*this)[kWaiting] == 0) return count;
+    for (Weight each = 0; each < weight; ++each) count += (*this)[waiting_with(each)];
+    return count;
+  }
+
+  std::uint64_t seed;  ///< For part_of(). It is set before any shard starts.
+  Limit limit;
+  PermitPool pool;
+  std::atomic<Instant> paced_until;
+  Bucket detours;
+  Bucket ledger;
+  std::array<Bucket, kServices> rates;
+  std::array<std::array<Sent, kApplications>, kSupervisorsShard + 1> sent;
+
+ private:
+  static constexpr Gauge kFirstOfServices = kWaiting + 1 + kWeights;
+  static constexpr Gauge kFirstOfHolders = kFirstOfServices + 3 * kServices;
+  static constexpr int kHolderBits = 12;
+  /// One for each gauge below kUnread, one for all in_flight_for(), and one for all unread_for().
+  static constexpr size_t kHolderTables = kUnread + 2;
+  static constexpr Gauge kGauges = kFirstOfHolders + (kHolderTables << kHolderBits);
+
+  std::array<std::atomic<std::uint64_t>, kServices> service_hashes_;
+  std::array<std::atomic<std::uint64_t>, kApplications> application_hashes_;
+  std::array<std::atomic<int>, kGauges> totals_;
+  std::array<std::array<int, kGauges>, kSupervisorsShard + 1> parts_;
+};
+
+}  // namespace seawall::admission

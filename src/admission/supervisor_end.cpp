@@ -1,0 +1,206 @@
+#include "admission/supervisor_end.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "admission/notary.hpp"
+
+namespace seawall::admission {
+namespace {
+
+/// Only what is written takes memory.
+constexpr size_t kMostAllowanceBytes = size_t{256} << 20;
+
+void add(Shard::Counters& sum, const Shard::Counters& more) {
+  sum.granted += more.granted;
+  sum.refused += more.refused;
+  sum.waited += more.waited;
+  sum.detoured += more.detoured;
+  sum.moved += more.moved;
+  sum.shed += more.shed;
+}
+
+}  // namespace
+
+SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_ban)
+    : node_(node),
+      shards_(shards),
+      on_ban_(std::move(on_ban)),
+      counts_memory_(sizeof(Counts), ipc::SharedMemory::Access::write),
+      sources_memory_(Supervisor::bytes_for_sources(node.self().id, node.config())),
+      allowance_memory_(kMostAllowanceBytes),
+      counts_(*reinterpret_cast<Counts*>(counts_memory_.bytes().data())),
+      supervisor_(node.self().id, node.config(), counts_, Sources(sources_memory_.bytes()), secret_number(),
+                  Clock::now()),
+      own_shard_(node.loop(), kSupervisorsShard, counts_, supervisor_.sources()),
+      custody_(node, shards, counts_, own_shard_),
+      allotment_(node.self().id, node.config()),
+      states_(shards.size()),
+      ticker_(node.loop(), kTickPeriod, [this](Instant) { tick(); }),
+      staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
+  listen_to_mesh();
+  shards.on_start([this](ipc::ShardId id) {
+    shards_.send(
+        id.index, ipc::Subject::admission, {},
+        {counts_memory_.fd(), sources_memory_.fd(), allowance_memory_.fd(), custody_.unread_file().fd()});
+  });
+  shards.on_exit([this](ipc::ShardId id) {
+    add(of_dead_shards_, std::exchange(states_[id.index], {}).counters);
+    custody_.on_shard_exit(id.index);
+    supervisor_.on_shard_exit(id.index);
+  });
+  shards.on_receive(ipc::Subject::admission, std::bind_front(&SupervisorEnd::receive, this));
+  node.on_reload([this] {
+    supervisor_.reconfigure(node_.config(), Clock::now());
+    allotment_.reconfigure(node_.config());
+    review_allotment();
+    stake_everywhere();
+  });
+  add_notary(node);
+  review_allotment();
+  node.add_need("a mesh.toml in which its siblings leave it its share",
+                [this] { return allotment_.is_whole() || !allotment_.is_disputed(); });
+  node.add_need("a share of its origin's cap", [this] { return supervisor_.share().total() > 0; });
+  node.add_status("cap", [this] { return status(); });
+  node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
+}
+
+void SupervisorEnd::listen_to_mesh() {
+  node_.mesh().on_receive(mesh::Topic::cap, [this](const mesh::Peer& from, ByteView payload) {
+    auto report = mesh::decode<Report>(payload);
+    if (!report) return;
+    if (!from.reachable) report->clear_services();  // it would not hear of a guest
+    supervisor_.handle_report(from.id, *report, Clock::now());
+  });
+  node_.mesh().on_receive(mesh::Topic::attestations, [this](const mesh::Peer& from, ByteView payload) {
+    const auto attestation = mesh::decode<Attestation>(payload);
+    if (!attestation) return;
+    allotment_.handle(from.id, *attestation, Clock::now());
+    // An objection must hold before the first client that the same site sends.
+    if (!allotment_.is_whole() || attestation->others_part() + attestation->part() > 1) review_allotment();
+  });
+  node_.mesh().on_session([this](const mesh::Peer& peer) { stake_at(peer.id); });
+}
+
+void SupervisorEnd::receive(size_t shard, const ipc::Message& message) {
+  const auto note = ipc::from_bytes<Note>(message.bytes);
+  if (note.kind != Note::Kind::summary) return custody_.handle(shard, note);
+  constexpr size_t kHeadBytes = sizeof(Note) + sizeof(Shard::Counters);
+  const std::string_view bytes = message.bytes;
+  if (bytes.size() < kHeadBytes) return;
+  states_[shard] = {bytes.size() > kHeadBytes, ipc::from_bytes<Shard::Counters>(bytes.substr(sizeof(Note)))};
+  if (const auto summary = decode_summary(as_bytes(bytes.substr(kHeadBytes)))) {
+    supervisor_.handle_summary(shard, *summary, Clock::now());
+    suspects_.add(*summary, supervisor_.sources(), Clock::now());
+  }
+}
+
+void SupervisorEnd::stake_at(NodeId id) {
+  node_.mesh().send_message(id, mesh::Topic::stakes, as_bytes(allotment_.stake().SerializeAsString()));
+}
+
+void SupervisorEnd::stake_everywhere() {
+  for (const config::Member* member : node_.config().members()) {
+    const mesh::Peer* peer = node_.mesh().find_peer(member->id);
+    if (peer != nullptr && peer->reachable) stake_at(member->id);
+  }
+}
+
+void SupervisorEnd::review_allotment() {
+  const bool was_disputed = allotment_.is_disputed();
+  allotment_.review(Clock::now());
+  supervisor_.set_ceiling(allotment_.permits());
+  if (was_disputed || !allotment_.is_disputed()) return;
+  spdlog::warn("this origin's gateways differ in their mesh.toml, so this one keeps to {} requests a second",
+               allotment_.permits());
+}
+
+// By Little's law, a request holds its permit unread for `unread / granted` seconds, and then for one more.
+void SupervisorEnd::measure_usable_share() {
+  unread_.add(counts_[Counts::kUnread], kTickPeriod);
+  const std::uint64_t granted = counters().granted;
+  granted_.add((granted - std::exchange(granted_before_, granted)) / to_seconds(kTickPeriod), kTickPeriod);
+}
+
+double SupervisorEnd::usable_rps() const {
+  const double share = supervisor_.share().total();
+  if (granted_.value < 1) return std::max(0.0, share - counts_[Counts::kUnread]);
+  return std::round(share * granted_.value / (granted_.value + unread_.value));
+}
+
+void SupervisorEnd::tick() {
+  measure_usable_share();
+  review_allotment();
+  const Instant now = Clock::now();
+  const Supervisor::Orders orders = supervisor_.tick(now);
+  suspects_.tick(now);
+  for (const auto& [to, report] : orders.reports)
+    node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
+  for (const SourceId source : orders.bans) on_ban_(address_of(source), Sources::kBan);
+  instruct_shards(orders);
+  if (const auto summary = own_shard_.allow(orders.allowance, now))
+    supervisor_.handle_summary(kSupervisorsShard, *summary, now);
+  own_shard_.schedule(now);
+}
+
+void SupervisorEnd::instruct_shards(const Supervisor::Orders& orders) {
+  allowances_.post(as_text(encode(orders.allowance)));
+  const auto evict = supervisor_.sockets().must_hurry() ? Order::Kind::evict_in_a_hurry : Order::Kind::evict;
+  for (const auto& [shard, connection] : orders.evictions)
+    shards_.send(shard, ipc::Subject::admission, ipc::bytes_of(Order{evict, connection}));
+  for (size_t shard = 0; shard < states_.size(); ++shard) {
+    if (states_[shard].is_busy) shards_.send(shard, ipc::Subject::admission, ipc::bytes_of(Order()));
+  }
+}
+
+Shard::Counters SupervisorEnd::counters() const {
+  Shard::Counters sum = of_dead_shards_;
+  add(sum, own_shard_.counters());
+  for (const ShardState& state : states_) add(sum, state.counters);
+  return sum;
+}
+
+http::Json SupervisorEnd::status() const {
+  http::Json bots = http::Json::array();
+  for (const auto& [source, per_s] : suspects_.top())
+    bots.push_back({{"source", address_of(source).to_string()}, {"per_s", per_s}});
+  return {{"share_rps", supervisor_.share().total()},
+          {"usable_rps", usable_rps()},
+          {"unread", counts_[Counts::kUnread]},
+          {"home_rps", supervisor_.share().home()},
+          {"demand_rps", std::round(supervisor_.demand())},
+          {"waiting", counts_[Counts::kWaiting]},
+          {"door_open", !supervisor_.door().closed()},
+          {"granted", counters().granted},
+          {"refused", counters().refused},
+          {"shed", counters().shed},
+          {"top_bots", bots},
+          {"hosts", own_shard_.hosts()}};
+}
+
+void SupervisorEnd::collect(node::Metrics& metrics) const {
+  const Shard::Counters counters = this->counters();
+  const std::string help = "Requests that asked for a permit, by outcome.";
+  metrics.counter("cap_requests_total", help, counters.granted, {{"outcome", "granted"}});
+  metrics.counter("cap_requests_total", help, counters.refused, {{"outcome", "refused"}});
+  metrics.counter("cap_shed_total", "Requests refused because this gateway could not keep up.",
+                  counters.shed);
+  metrics.counter("cap_detours_total", "Requests sent to another origin that had room.", counters.detoured);
+  metrics.counter("cap_waits_total", "Requests that had to wait for a permit.", counters.waited);
+  metrics.counter("cap_moved_clients_total", "Clients asked to reconnect, to even out the origins.",
+                  counters.moved);
+  metrics.gauge("cap_share", "Requests a second that this gateway may send.", supervisor_.share().total());
+  metrics.gauge("cap_usable",
+                "What it can send of that, while its applications are as slow to confirm requests.",
+                usable_rps());
+  metrics.gauge("cap_unread", "Requests that hold a permit because they are not known to have been read.",
+                counts_[Counts::kUnread]);
+  metrics.gauge("cap_demand", "Requests a second that ask for a permit, without flooders.",
+                supervisor_.demand());
+  metrics.gauge("cap_hosts", "Gateways at other origins that would take a detour of any service.",
+                own_shard_.hosts());
+  metrics.gauge("cap_waiting", "Requests waiting for a permit.", counts_[Counts::kWaiting]);
+  metrics.gauge("cap_door_open", "1 while no new connection is turned away.",
+                supervisor_.door().closed() ? 0 : 1);
+}
+
+}  // namespace seawall::admission

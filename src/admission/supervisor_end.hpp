@@ -1,0 +1,71 @@
+// Decides who is served: it keeps an origin under its cap, and shares all that is scarce fairly by source.
+// docs/cap.md has the design. This is the shell that gives the Supervisor its clock, datagrams and
+// shards. It adds the status section "cap" and its metrics.
+#pragma once
+
+#include "admission/custody.hpp"
+#include "admission/shard_end.hpp"
+#include "admission/stakes.hpp"
+#include "admission/supervisor.hpp"
+#include "admission/suspects.hpp"
+#include "ipc/shard_pool.hpp"
+#include "node/node.hpp"
+
+namespace seawall::admission {
+
+class SupervisorEnd {
+ public:
+  using OnBan = std::function<void(const IpAddress& source, Duration lifetime)>;
+
+  SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_ban);
+
+  Supervisor& supervisor() { return supervisor_; }
+  [[nodiscard]] const Supervisor& supervisor() const { return supervisor_; }
+  Custody& custody() { return custody_; }
+  /// Open at this moment, over all shards.
+  [[nodiscard]] size_t connections() const { return std::max(counts_[Counts::kConnections], 0); }
+
+ private:
+  struct ShardState {
+    bool is_busy = false;
+    Shard::Counters counters;
+  };
+
+  void listen_to_mesh();
+  void receive(size_t shard, const ipc::Message& message);
+  void stake_at(NodeId id);
+  void stake_everywhere();
+  void review_allotment();
+  void tick();
+  void measure_usable_share();
+  [[nodiscard]] double usable_rps() const;
+  void instruct_shards(const Supervisor::Orders& orders);
+
+  /// Summed over all shards, past and present.
+  [[nodiscard]] Shard::Counters counters() const;
+  [[nodiscard]] http::Json status() const;
+  void collect(node::Metrics& metrics) const;
+
+  node::Node& node_;
+  ipc::ShardPool& shards_;
+  OnBan on_ban_;
+  ipc::SharedMemory counts_memory_;
+  ipc::SharedMemory sources_memory_;
+  ipc::SharedMemory allowance_memory_;
+  Counts& counts_;
+  ipc::Bulletin allowances_{allowance_memory_.bytes()};
+  Supervisor supervisor_;
+  TimedShard own_shard_;
+  Custody custody_;
+  Allotment allotment_;
+  Suspects suspects_;
+  std::vector<ShardState> states_;
+  Shard::Counters of_dead_shards_;
+  Average unread_{.span_s = 5};
+  Average granted_{.span_s = 5};  // a second
+  std::uint64_t granted_before_ = 0;
+  Ticker ticker_;
+  Ticker staker_;
+};
+
+}  // namespace seawall::admission

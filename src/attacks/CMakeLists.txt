@@ -1,0 +1,1 @@
+seawall_library(attacks node steering store)

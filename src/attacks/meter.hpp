@@ -1,0 +1,37 @@
+// Turns the totals in the nodes' status reports into samples of the whole mesh.
+#pragma once
+
+#include <deque>
+
+#include "attacks/sample.hpp"
+#include "config/mesh_config.hpp"
+
+namespace seawall::attacks {
+
+class Meter {
+ public:
+  /// A report that makes no sense is ignored.
+  void on_status(config::NodeId node, config::Role role, const Json& status, Instant now);
+  /// Call it once a second.
+  Sample sample(Instant now);
+
+ private:
+  /// Of one node. The totals become rates by its own clock.
+  struct Figures {
+    Rates totals;
+    Sample sample;  ///< Its `services` are totals too.
+  };
+  struct Node {
+    Instant heard;
+    double uptime_s = 0;
+    Figures last;
+    Figures rates;
+  };
+
+  static Figures read(config::Role role, const Json& status);
+
+  std::map<config::NodeId, Node> nodes_;
+  std::deque<double> late_shares_;
+};
+
+}  // namespace seawall::attacks

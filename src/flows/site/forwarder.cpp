@@ -1,0 +1,192 @@
+#include "flows/site/forwarder.hpp"
+
+#include "flows/segments.hpp"
+#include "flows/site/split.hpp"
+
+namespace seawall::flows {
+namespace {
+
+constexpr std::uint8_t kReplyTtl = 64;
+/// While the main thread is held up.
+constexpr size_t kMostStrays = 4096;
+
+/// It refers to none of the packet's bytes.
+packet::TcpPacket headers_of(packet::TcpPacket segment) {
+  segment.ip.options = {};
+  segment.payload = {};
+  return segment;
+}
+
+/// A middlebox may have raised the MSS on its way to the client. Only the first piece bears the cookie.
+void send_segment(mesh::Mesh& mesh, NodeId gateway, const Frame& frame, const packet::TcpPacket& segment) {
+  const mesh::Address shard = lane_of(mesh, gateway, segment.inbound_flow());
+  if (frame.ip.size() <= kMaxPacketBytes) return send_frame(mesh, shard, frame);
+  Frame::Kind kind = frame.kind;
+  for (const Bytes& piece : split_segment(frame.ip, segment, kMaxPacketBytes))
+    send_frame(mesh, shard, {std::exchange(kind, Frame::Kind::segment), frame.link, piece});
+}
+
+// A valid cookie on known ports is a client using them again or, once in millions of packets, chance. Only
+// the known flow's gateway can tell, so it gets the packet first and hands back what is not its own.
+bool may_own(const KnownFlows::Owner& owner, std::uint32_t acknowledgement) {
+  return owner.claim.distance_to(acknowledgement) == 0 || owner.fate == Fate::alive;
+}
+
+}  // namespace
+
+Forwarder::Forwarder(mesh::Mesh& mesh, KnownFlows& flows, Send send)
+    : mesh_(mesh), thread_(mesh::packet_lane_index(mesh.lane())), flows_(flows), send_(std::move(send)) {}
+
+void Forwarder::handle_packet(const filter::CleanPacket& packet, Instant now) {
+  recent_.tick(now);
+  if (packet.verdict == filter::Verdict::too_big) {
+    const auto error = packet::parse_too_big(packet.ip);
+    if (!error) return;
+    for (const KnownFlows::Owner& owner : flows_.find(thread_, packet.flow, error->sequence))
+      send_frame(mesh_, lane_of(mesh_, owner.gateway, packet.flow),
+                 {Frame::Kind::too_big, packet.link, packet.ip});
+    return;
+  }
+  const auto segment = packet::parse_tcp(packet.ip);
+  if (!segment) return;
+  const bool has_cookie = packet.verdict == filter::Verdict::handshake;
+  const Frame frame{has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip};
+  const std::uint32_t acknowledgement = segment->acknowledgement;
+  const KnownFlows::Owners owners = flows_.find(thread_, packet.flow, acknowledgement);
+  // If that gateway dies before it publishes, no rival ever gives way.
+  const auto is_opening = [=](const KnownFlows::Owner& owner) {
+    return owner.is_provisional && owner.claim.distance_to(acknowledgement) == 0;
+  };
+  if (packet.verdict == filter::Verdict::unknown_flow) {
+    if (owners.empty()) note_stray(*segment, packet.link, now);
+  } else if (has_cookie && (owners.empty() || !may_own(owners.front(), acknowledgement))) {
+    begin_flow(frame, *segment, {}, now);
+  } else if (owners.empty()) {
+    unowned_.add();
+  } else if (has_cookie || owners.size() == 1 || std::ranges::any_of(owners, is_opening)) {
+    deliver(owners.front(), frame, *segment, now);
+  } else {
+    deliver_to_rivals(owners, frame, *segment, now);
+  }
+}
+
+void Forwarder::note_stray(const packet::TcpPacket& segment, Link link, Instant now) {
+  const std::scoped_lock lock(mutex_);
+  if (strays_.size() < kMostStrays) strays_.push_back({headers_of(segment), link, now});
+}
+
+// Only a gateway can tell whether a segment is its own, so each that may still hold the connection gets it.
+void Forwarder::deliver_to_rivals(const KnownFlows::Owners& nearest_first, const Frame& frame,
+                                  const packet::TcpPacket& segment, Instant now) {
+  const Bytes notice = packet::build_tcp(headers_of(segment));
+  absl::InlinedVector<RunId, 2> served;
+  for (const KnownFlows::Owner& owner : nearest_first) {
+    if (is_gone(owner.fate) || std::ranges::count(served, owner.claim.run) > 0) continue;
+    send_frame(mesh_, lane_of(mesh_, owner.gateway, segment.inbound_flow()),
+               {Frame::Kind::rivalled, frame.link, notice});
+    if (served.empty()) {
+      deliver(owner, frame, segment, now);
+    } else {
+      send_segment(mesh_, owner.gateway, frame, segment);
+    }
+    served.push_back(owner.claim.run);
+  }
+  if (served.empty()) deliver(nearest_first.front(), frame, segment, now);
+}
+
+// The gateway does the refusing, since another site may have passed it the same handshake, or may yet.
+void Forwarder::begin_flow(Frame frame, const packet::TcpPacket& segment, RunId disowner, Instant now) {
+  const auto beginning = flows_.begin(segment, disowner, now);
+  if (!beginning) return unowned_.add();
+  if (!beginning->is_recorded) frame.kind = Frame::Kind::unrecorded;
+  deliver(beginning->owner, frame, segment, now);
+}
+
+void Forwarder::deliver(const KnownFlows::Owner& owner, const Frame& frame, const packet::TcpPacket& segment,
+                        Instant now) {
+  const packet::Flow flow = segment.inbound_flow();
+  const bool acknowledges = (segment.flags & (packet::kAck | packet::kRst)) == packet::kAck;
+  if (is_gone(owner.fate)) {
+    if (!acknowledges) return;
+    reset_.add();
+    return send_(reset_to_client(flow, segment.acknowledgement), frame.link);
+  }
+  forwarded_.add();
+  send_segment(mesh_, owner.gateway, frame, segment);
+  if (acknowledges && (frame.kind != Frame::Kind::segment || segment.payload.empty())) {
+    // It proves no client yet, or may only answer a probe, so steering is not told.
+    recent_.note(flow, owner.claim, segment.acknowledgement, frame.link, Instant());
+  } else if (acknowledges && recent_.note(flow, owner.claim, segment.acknowledgement, frame.link, now)) {
+    const std::scoped_lock lock(mutex_);
+    arrivals_.push_back({IpAddress::from_v4(flow.client), frame.link});
+  }
+}
+
+void Forwarder::handle_frame(const mesh::Peer& from, ByteView payload, Instant now) {
+  const auto frame = parse_frame(payload);
+  if (!frame || from.role != config::Role::gateway) return;
+  recent_.tick(now);
+  const auto segment = packet::parse_tcp(frame->ip);
+  if (frame->kind == Frame::Kind::reply && segment) return send_reply(from.run, *frame, *segment);
+  if (frame->kind == Frame::Kind::nudge && segment) return send_nudge(frame->link, *segment);
+  if (frame->kind != Frame::Kind::disowned || !segment) return replies_withheld_.add();
+  begin_flow({Frame::Kind::handshake, frame->link, frame->ip}, *segment, from.run, now);
+}
+
+// Only TCP from a service goes out, and its header says nothing of the path behind this site.
+void Forwarder::send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment) {
+  if (!segment.ip.options.empty() || !flows_.may_answer(thread_, segment.outbound_flow())) {
+    replies_withheld_.add();
+    return;
+  }
+  replies_.add();
+  recent_.note_reply(segment, sender, frame.link);
+  if ((segment.flags & packet::kRst) != 0)
+    flows_.note_reset(thread_, segment.outbound_flow(), segment.sequence - 1);
+  if (segment.ip.ttl == kReplyTtl) return send_(frame.ip, frame.link);
+  Bytes copy(frame.ip.begin(), frame.ip.end());
+  reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;
+  packet::set_checksums(copy);
+  send_(copy, frame.link);
+}
+
+// The site writes the message itself, so that a gateway chooses only the flow and the sequence number.
+void Forwarder::send_nudge(Link link, const packet::TcpPacket& missing) {
+  const packet::Flow flow = missing.inbound_flow();
+  if (!flows_.may_answer(thread_, flow)) {
+    replies_withheld_.add();
+    return;
+  }
+  replies_.add();
+  send_(nudge_about(segment_from_client(flow, packet::kAck, missing.sequence)), link);
+}
+
+void Forwarder::reset_recent(RunId run, Instant now) {
+  recent_.tick(now);
+  recent_.for_each([&](const packet::Flow& flow, const RecentFlows::Sighting& sighting) {
+    if (sighting.run != run) return;
+    if (sighting.acknowledged) send_(reset_to_client(flow, *sighting.acknowledged), sighting.link);
+    if (sighting.sent && sighting.sent != sighting.acknowledged)
+      send_(reset_to_client(flow, *sighting.sent), sighting.link);
+  });
+}
+
+void Forwarder::add_counts_to(Counts& sum) const {
+  sum.forwarded += forwarded_.value();
+  sum.reset += reset_.value();
+  sum.unowned += unowned_.value();
+  sum.replies += replies_.value();
+  sum.replies_withheld += replies_withheld_.value();
+}
+
+std::vector<Arrival> Forwarder::take_arrivals() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(arrivals_, {});
+}
+
+std::vector<Forwarder::Stray> Forwarder::take_strays() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(strays_, {});
+}
+
+}  // namespace seawall::flows

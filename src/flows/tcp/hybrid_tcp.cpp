@@ -1,0 +1,195 @@
+#include "flows/tcp/hybrid_tcp.hpp"
+
+#include <sys/socket.h>
+
+#include "filter/cookie.hpp"
+#include "flows/segments.hpp"
+
+namespace seawall::flows {
+namespace {
+
+/// Longer than the gaps within an exchange, so that a busy connection keeps what BBR has learnt.
+constexpr Duration kRestBeforeTakingBack = 2s;
+constexpr int kMostPacketsInATurn = 2048;
+constexpr int kMostTakenBackInATick = 256;
+
+}  // namespace
+
+HybridTcp::HybridTcp(size_t max_sockets, Output output)
+    : max_sockets_(max_sockets), output_(std::move(output)) {}
+
+HybridTcp::~HybridTcp() {
+  for (const auto& [flow, connection] : connections_) connection->stack_ = nullptr;
+}
+
+auto HybridTcp::output_at(Instant now) {
+  return [this, now](const packet::TcpPacket& segment) { output_(segment, packet::build_tcp(segment), now); };
+}
+
+std::unique_ptr<TcpConnection> HybridTcp::open(const TcpState& state, Instant now) {
+  kernel_.serve(state.flow.service);
+  auto connection = std::make_unique<TcpConnection>(*this, state, now);
+  if (const auto older = connections_.find(state.flow); older != connections_.end()) detach(*older->second);
+  connections_.emplace(state.flow, connection.get());
+  return connection;
+}
+
+void HybridTcp::receive(const packet::TcpPacket& segment, ByteView ip, Instant now) {
+  const auto found = connections_.find(segment.inbound_flow());
+  if (found == connections_.end()) return kernel_.write(ip);  // it is closing, or over
+  TcpConnection& connection = *found->second;
+  if (!connection.is_in_kernel()) {
+    if (!packet::checksums_hold(ip)) return;
+    if (connection.fast_.needs_kernel(segment)) {
+      connection.fast_.note_acknowledgement(segment, now);
+      hand_over(connection, now);
+    }
+    if (!connection.is_in_kernel()) return receive_on_fast_path(connection, segment, now);
+  }
+  note_heard(connection, now);
+  kernel_.write(ip);
+}
+
+void HybridTcp::receive_on_fast_path(TcpConnection& connection, const packet::TcpPacket& segment,
+                                     Instant now) {
+  // The fast path's window never closes, so a reader that falls behind needs the kernel's.
+  if (!segment.payload.empty() && connection.unread_.size() >= filter::kServerWindow)
+    return hand_over(connection, now);
+  const ByteView fresh = connection.fast_.receive(segment, now, output_at(now));
+  connection.unread_.insert(connection.unread_.end(), fresh.begin(), fresh.end());
+  if (connection.fast_.is_reset()) {
+    detach(connection);
+  } else if (!fresh.empty()) {
+    watch(connection);
+  }
+  const bool has_room = connection.awaits_room_ && connection.fast_.room() > 0;
+  if (has_room) connection.awaits_room_ = false;
+  if (!fresh.empty() || has_room || connection.was_reset()) connection.user_->on_news();
+}
+
+void HybridTcp::receive_too_big(const packet::Flow& flow, ByteView ip, Instant now) {
+  const auto found = connections_.find(flow);
+  if (found != connections_.end() && !found->second->is_acknowledged()) hand_over(*found->second, now);
+  kernel_.write(ip);
+}
+
+void HybridTcp::nudge(const packet::Flow& flow, std::uint32_t acknowledged) {
+  const auto found = connections_.find(flow);
+  if (found != connections_.end() && !found->second->is_in_kernel()) return found->second->fast_.nudge();
+  kernel_.write(nudge_about(segment_to_client(flow, packet::kAck, acknowledged, 0)));
+}
+
+// When a window has closed on bytes in flight, Linux bears silence for only twice kLongestTimeout. So it is
+// shown the client's last word again. The fast path gives up on nobody.
+void HybridTcp::repeat_closed_window(const packet::Flow& flow, std::uint32_t received,
+                                     std::uint32_t acknowledged) {
+  const auto found = connections_.find(flow);
+  if (found == connections_.end() || found->second->is_in_kernel())
+    kernel_.write(closed_window_from_client(flow, received, acknowledged));
+}
+
+void HybridTcp::end(const packet::Flow& flow, std::uint32_t received, Instant now) {
+  const Bytes reset = reset_from_client(flow, received);
+  receive(packet::parse_tcp(reset).value(), reset, now);
+}
+
+size_t HybridTcp::send(TcpConnection& connection, ByteView bytes, Instant now) {
+  const size_t count = std::min(bytes.size(), connection.fast_.room());
+  if (count < bytes.size()) {
+    hand_over(connection, now);
+    if (connection.is_in_kernel()) return 0;
+    connection.awaits_room_ = true;
+  }
+  connection.fast_.send(bytes.first(count), now, output_at(now));
+  watch(connection);
+  return count;
+}
+
+void HybridTcp::acknowledge(TcpConnection& connection, Instant now) {
+  connection.fast_.acknowledge(now, output_at(now));
+}
+
+void HybridTcp::close(TcpConnection& connection) {
+  detach(connection);
+  if (connection.is_in_kernel()) return;
+  // As in the kernel, unread bytes make it a reset. Otherwise the socket outlives its descriptor.
+  const bool is_orderly = !connection.resets_on_close_ && connection.unread_.empty();
+  if (!is_orderly || !make_socket(connection, last_tick_)) connection.fast_.send_reset(output_at(last_tick_));
+}
+
+void HybridTcp::detach(TcpConnection& connection) {
+  connections_.erase(connection.fast_.flow());
+  connection.hook_.unlink();
+  connection.stack_ = nullptr;
+  if (connection.is_in_kernel()) --sockets_;
+}
+
+UniqueFd HybridTcp::make_socket(TcpConnection& connection, Instant now) {
+  FastPath& fast = connection.fast_;
+  fast.acknowledge(now, output_at(now));
+  const TcpState state = fast.state(now);
+  if (!state.timestamp || !fast.client_timestamp() || fast.round_trip() == Duration())
+    return kernel_.restore(state, fast.unacknowledged());
+  return kernel_.restore(state, fast.unacknowledged(), fast.round_trip(), *fast.client_timestamp());
+}
+
+void HybridTcp::hand_over(TcpConnection& connection, Instant now) {
+  if (connection.is_in_kernel()) return;
+  UniqueFd socket = sockets_ < max_sockets_ ? make_socket(connection, now) : UniqueFd();
+  connection.wants_socket_ = !socket;
+  if (!socket) return watch(connection);
+  ++sockets_;
+  ++handovers_;
+  connection.socket_ = socket.get();
+  connection.awaits_room_ = false;
+  note_heard(connection, now);
+  connection.user_->on_socket(std::move(socket));
+}
+
+void HybridTcp::take_back(TcpConnection& connection, Instant now) {
+  const std::optional<TcpState> state = KernelTcp::retire(connection.socket_, connection.fast_.state(now));
+  if (!state) return note_heard(connection, now);
+  connection.fast_.resume(*state, now);
+  connection.socket_ = -1;
+  connection.hook_.unlink();
+  --sockets_;
+  connection.user_->on_socket_retired();
+}
+
+void HybridTcp::watch(TcpConnection& connection) {
+  if (!connection.hook_.is_linked()) unsettled_.push_back(connection);
+}
+
+void HybridTcp::note_heard(TcpConnection& connection, Instant now) {
+  connection.last_heard_ = now;
+  connection.hook_.unlink();
+  in_kernel_.push_back(connection);
+}
+
+void HybridTcp::pump(Instant now) {
+  for (int count = 0; count < kMostPacketsInATurn; ++count) {
+    const ByteView ip = kernel_.read();
+    if (ip.empty()) return;
+    if (const auto segment = packet::parse_tcp(ip)) output_(*segment, ip, now);
+  }
+}
+
+void HybridTcp::tick(Instant now) {
+  last_tick_ = now;
+  for (int count = 0; count < kMostTakenBackInATick && !in_kernel_.empty() &&
+                      now - in_kernel_.front().last_heard_ >= kRestBeforeTakingBack;
+       ++count) {
+    take_back(in_kernel_.front(), now);
+  }
+  for (auto next = unsettled_.begin(); next != unsettled_.end();) {
+    TcpConnection& connection = *next++;
+    FastPath& fast = connection.fast_;
+    fast.retransmit_if_due(now, output_at(now));
+    if (connection.wants_socket_ || fast.is_hopeless()) hand_over(connection, now);
+    if (connection.is_in_kernel()) continue;
+    fast.acknowledge(now, output_at(now));
+    if (fast.is_at_rest() && !connection.wants_socket_) connection.hook_.unlink();
+  }
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,75 @@
+// A gateway's TCP. A connection lives on the fast path, as a few hundred bytes, and has a socket of the
+// kernel only from a gap in the segments, a bulk transfer or a close until it has rested for a while.
+// journal/tcp-in-user-space.md has the measurements.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/intrusive/list.hpp>
+#include <functional>
+
+#include "flows/tcp/connection.hpp"
+#include "flows/tcp/kernel_tcp.hpp"
+
+namespace seawall::flows {
+
+class HybridTcp {
+ public:
+  /// Gets each packet for a client, parsed and as bytes.
+  using Output = std::function<void(const packet::TcpPacket& segment, ByteView ip, Instant now)>;
+
+  /// No more than `max_sockets` connections have a socket at a time.
+  HybridTcp(size_t max_sockets, Output output);
+  ~HybridTcp();
+
+  /// Reset any older connection on these ports first.
+  std::unique_ptr<TcpConnection> open(const TcpState& state, Instant now);
+
+  void receive(const packet::TcpPacket& segment, ByteView ip, Instant now);
+  /// A "too big" error about one of that flow's packets.
+  void receive_too_big(const packet::Flow& flow, ByteView ip, Instant now);
+  /// Halves the wait before the next retransmission. `acknowledged` is the number that the client expects.
+  void nudge(const packet::Flow& flow, std::uint32_t acknowledged);
+  /// Keeps a connection whose client has closed its window, and fallen silent, from being given up.
+  void repeat_closed_window(const packet::Flow& flow, std::uint32_t received, std::uint32_t acknowledged);
+  /// Ends the connection as if its client had reset it, if `received` is the number that we expect.
+  void end(const packet::Flow& flow, std::uint32_t received, Instant now);
+  /// Sends on what the kernel has to say. Call it when kernel_fd() is readable.
+  void pump(Instant now);
+  [[nodiscard]] int kernel_fd() const { return kernel_.fd(); }
+  /// Its period is the longest that an acknowledgement waits.
+  void tick(Instant now);
+
+  [[nodiscard]] size_t sockets() const { return sockets_; }
+  [[nodiscard]] std::uint64_t handovers() const { return handovers_; }
+
+ private:
+  friend TcpConnection;
+  using List = boost::intrusive::list<
+      TcpConnection, boost::intrusive::member_hook<TcpConnection, TcpConnection::Hook, &TcpConnection::hook_>,
+      boost::intrusive::constant_time_size<false>>;
+
+  void receive_on_fast_path(TcpConnection& connection, const packet::TcpPacket& segment, Instant now);
+  size_t send(TcpConnection& connection, ByteView bytes, Instant now);
+  void acknowledge(TcpConnection& connection, Instant now);
+  void close(TcpConnection& connection);
+  void detach(TcpConnection& connection);
+  void hand_over(TcpConnection& connection, Instant now);
+  UniqueFd make_socket(TcpConnection& connection, Instant now);
+  void take_back(TcpConnection& connection, Instant now);
+  void watch(TcpConnection& connection);
+  void note_heard(TcpConnection& connection, Instant now);
+  auto output_at(Instant now);
+
+  KernelTcp kernel_;
+  size_t max_sockets_;
+  Output output_;
+  absl::flat_hash_map<packet::Flow, TcpConnection*> connections_;
+  List unsettled_;  // on the fast path: they owe or await an acknowledgement, or want a socket
+  List in_kernel_;  // by when they were last heard
+  size_t sockets_ = 0;
+  Instant last_tick_;
+  std::uint64_t handovers_ = 0;
+};
+
+}  // namespace seawall::flows

@@ -1,0 +1,169 @@
+#include "flows/tcp/kernel_tcp.hpp"
+
+#include <linux/sock_diag.h>
+#include <net/if.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include <filesystem>
+
+#include "base/address.hpp"
+#include "base/error.hpp"
+#include "filter/cookie.hpp"
+#include "flows/tunnel.hpp"
+
+namespace seawall::flows {
+namespace {
+
+template <class Value>
+bool set(int socket, int option, const Value& value) {
+  return ::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof value) == 0;
+}
+
+bool apply_to(int (*call)(int, const sockaddr*, socklen_t), int socket, std::uint32_t address,
+              std::uint16_t port) {
+  const sockaddr_in name = {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address)}};
+  return call(socket, reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+}
+
+template <class Value>
+bool get(int socket, int option, Value& value, int level = IPPROTO_TCP) {
+  socklen_t size = sizeof value;
+  return ::getsockopt(socket, level, option, &value, &size) == 0;
+}
+
+bool restore_options(int socket, const TcpState& state) {
+  std::vector<tcp_repair_opt> options = {
+      {TCPOPT_MAXSEG, state.mss}, {TCPOPT_WINDOW, state.client_scale | std::uint32_t{state.our_scale} << 16}};
+  if (state.sack) options.push_back({TCPOPT_SACK_PERMITTED, 0});
+  if (state.timestamp) options.push_back({TCPOPT_TIMESTAMP, 0});
+  const tcp_repair_window window = {.snd_wl1 = state.received - 1,
+                                    .snd_wnd = state.client_window,
+                                    .max_window = std::max<std::uint32_t>(state.client_window, 2 * state.mss),
+                                    .rcv_wnd = filter::kServerWindow,
+                                    .rcv_wup = state.received};
+  return ::setsockopt(socket, IPPROTO_TCP, TCP_REPAIR_OPTIONS, options.data(),
+                      std::span(options).size_bytes()) == 0 &&
+         set(socket, TCP_TIMESTAMP, state.timestamp.value_or(0)) && set(socket, TCP_REPAIR_WINDOW, window);
+}
+
+bool holds_no_bytes(int socket) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  return get(socket, SO_MEMINFO, memory, SOL_SOCKET) && memory[SK_MEMINFO_RMEM_ALLOC] == 0 &&
+         memory[SK_MEMINFO_WMEM_QUEUED] == 0;
+}
+
+}  // namespace
+
+KernelTcp::KernelTcp()
+    : network_(NetworkNamespace::create_owned()),
+      device_(network_.add_device("tunnel", Framing::ip)),
+      control_(network_.open_socket(SOCK_DGRAM)),
+      sockets_(network_),
+      buffer_(kMaxPacketBytes) {
+  // MTU probing is for paths whose "too big" errors never arrive. The kernel takes lost acknowledgements for
+  // such a path too, and without a floor would shrink the segments to 48 bytes.
+  network_.set("ipv4/tcp_mtu_probing", "1");
+  network_.set("ipv4/tcp_retries1", "2");  // so it begins after 1.4 s
+  network_.set("ipv4/tcp_mtu_probe_floor", std::to_string(kLeastMss));
+  network_.set("ipv4/tcp_slow_start_after_idle", "0");
+  network_.set("ipv4/tcp_no_metrics_save", "1");
+  // A flood fills the way in and not the way out, so an answer should neither wait for acknowledgements nor
+  // back off for long when they are lost. The counts keep the usual patience, of minutes, at the shorter gap.
+  if (std::filesystem::exists("/proc/sys/net/ipv4/tcp_rto_max_ms")) {  // from Linux 6.15
+    network_.set("ipv4/tcp_rto_max_ms", std::to_string(kLongestTimeout / 1ms));
+    network_.set("ipv4/tcp_retries2", "120");
+    network_.set("ipv4/tcp_orphan_retries", "50");
+  }
+  // The route's round trip sets the first timeout of a socket that has measured none, which would be 3 s.
+  network_.configure({"link set tunnel addrgenmode none",
+                      fmt::format("link set tunnel mtu {} txqueuelen 16384 up", kMaxPacketBytes),
+                      "route add default dev tunnel initcwnd 32 rtt 130ms congctl bbr"});
+}
+
+void KernelTcp::serve(std::uint32_t address) {
+  if (addresses_.contains(address)) return;
+  // Each alias of a point-to-point device takes one address, alone in its network.
+  ifreq request{};
+  fmt::format_to_n(request.ifr_name, IFNAMSIZ - 1, "tunnel:{}", addresses_.size());
+  const sockaddr_in name = {.sin_family = AF_INET, .sin_addr = {htonl(address)}};
+  std::memcpy(&request.ifr_addr, &name, sizeof name);
+  if (::ioctl(control_.get(), SIOCSIFADDR, &request) == 0) addresses_.insert(address);
+}
+
+UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged) {
+  return restore_sent(state, {unacknowledged});
+}
+
+UniqueFd KernelTcp::restore_sent(const TcpState& state, std::initializer_list<ByteView> writes) {
+  const packet::Flow& flow = state.flow;
+  UniqueFd socket = sockets_.take();
+  const int fd = socket.get();
+  const auto send = [fd](ByteView bytes) {
+    return bytes.empty() || ::send(fd, bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes);
+  };
+  const bool restored =
+      socket && set(fd, TCP_REPAIR, TCP_REPAIR_ON) && set<int>(fd, TCP_MAXSEG, state.mss) &&
+      set<int>(fd, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE) && set(fd, TCP_QUEUE_SEQ, state.received) &&
+      set<int>(fd, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE) && set(fd, TCP_QUEUE_SEQ, state.acknowledged) &&
+      apply_to(::bind, fd, flow.service, flow.service_port) &&
+      apply_to(::connect, fd, flow.client, flow.client_port) && restore_options(fd, state) &&
+      set(fd, TCP_NODELAY, 1) && std::ranges::all_of(writes, send) &&
+      set(fd, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+  return restored ? std::move(socket) : UniqueFd();
+}
+
+// No option sets the round trip. So the socket begins a byte early, and is shown that byte's acknowledgement
+// with the timestamp of one round trip ago.
+UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged, Duration round_trip,
+                            std::uint32_t client_timestamp) {
+  TcpState earlier = state;
+  --earlier.acknowledged;
+  ++earlier.client_window;
+  constexpr std::array<std::uint8_t, 1> kByte{};  // in a segment of its own, since only whole ones are timed
+  UniqueFd socket = restore_sent(earlier, {kByte, unacknowledged});
+  if (!socket) return {};
+  const auto then = static_cast<std::uint32_t>(state.timestamp.value() - round_trip / 1ms);
+  write(packet::build_tcp({.ip = {.source = state.flow.client, .destination = state.flow.service},
+                           .source_port = state.flow.client_port,
+                           .destination_port = state.flow.service_port,
+                           .sequence = state.received,
+                           .acknowledgement = state.acknowledged,
+                           .flags = packet::kAck,
+                           .window = static_cast<std::uint16_t>(state.client_window >> state.client_scale),
+                           .options = {.timestamps = packet::Timestamps{client_timestamp, then}}}));
+  return socket;
+}
+
+std::optional<TcpState> KernelTcp::retire(int socket, TcpState state) {
+  tcp_info info{};
+  if (!get(socket, TCP_INFO, info) || info.tcpi_state != TCP_ESTABLISHED || !holds_no_bytes(socket))
+    return std::nullopt;
+  tcp_repair_window window{};
+  std::uint32_t timestamp = 0;
+  if (!set(socket, TCP_REPAIR, TCP_REPAIR_ON) || !set<int>(socket, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE) ||
+      !get(socket, TCP_QUEUE_SEQ, state.received) || !set<int>(socket, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE) ||
+      !get(socket, TCP_QUEUE_SEQ, state.acknowledged) || !get(socket, TCP_REPAIR_WINDOW, window) ||
+      !get(socket, TCP_TIMESTAMP, timestamp)) {
+    set(socket, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+    return std::nullopt;
+  }
+  state.client_window = window.snd_wnd;
+  state.mss = std::min<size_t>(state.mss, info.tcpi_snd_mss + (state.timestamp ? kTimestampBytes : 0));
+  if (state.timestamp) state.timestamp = (timestamp + 2) & ~1U;
+  return state;
+}
+
+void KernelTcp::write(ByteView packet) const {
+  // A packet that the device will not take is lost like any other.
+  [[maybe_unused]] const ssize_t size = ::write(device_.get(), packet.data(), packet.size());
+}
+
+ByteView KernelTcp::read() {
+  const ssize_t size = ::read(device_.get(), buffer_.data(), buffer_.size());
+  return ByteView(buffer_).first(std::clamp<ssize_t>(size, 0, std::ssize(buffer_)));
+}
+
+}  // namespace seawall::flows

@@ -1,0 +1,48 @@
+// The kernel's TCP, in a network namespace whose only way in or out is a descriptor of this process.
+//
+// The namespace knows the services' public addresses and no others, so not even an ICMP error can name the
+// gateway. When the process dies, the device goes with it, and the kernel's last words reach nobody.
+#pragma once
+
+#include <set>
+
+#include "base/network_namespace.hpp"
+#include "flows/tcp/socket_maker.hpp"
+#include "flows/tcp/state.hpp"
+
+namespace seawall::flows {
+
+class KernelTcp {
+ public:
+  /// Nothing else here needs a capability.
+  KernelTcp();
+
+  /// Makes an address local, if it is not yet. It can then have sockets, and other segments draw a reset.
+  void serve(std::uint32_t address);
+  /// Makes an established socket that has sent `unacknowledged`. Empty if the kernel refuses: it is out of
+  /// descriptors or memory, or the ports are still in use.
+  UniqueFd restore(const TcpState& state, ByteView unacknowledged);
+  /// The same for a connection with timestamps, whose socket then knows its round trip.
+  UniqueFd restore(const TcpState& state, ByteView unacknowledged, Duration round_trip,
+                   std::uint32_t client_timestamp);
+  /// If the socket is established and holds no bytes, brings `state` up to date. It must then be closed,
+  /// which sends nothing.
+  [[nodiscard]] static std::optional<TcpState> retire(int socket, TcpState state);
+
+  void write(ByteView packet) const;
+  /// The kernel's next packet, good until the next call. Empty if there is none.
+  ByteView read();
+  [[nodiscard]] int fd() const { return device_.get(); }
+
+ private:
+  UniqueFd restore_sent(const TcpState& state, std::initializer_list<ByteView> writes);
+
+  NetworkNamespace network_;
+  UniqueFd device_;
+  UniqueFd control_;
+  SocketMaker sockets_;
+  std::set<std::uint32_t> addresses_;
+  Bytes buffer_;
+};
+
+}  // namespace seawall::flows

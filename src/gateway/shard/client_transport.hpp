@@ -1,0 +1,40 @@
+// A client's connection as the proxy reads and writes it, whether the fast path or the kernel has it.
+#pragma once
+
+#include <memory>
+
+#include "flows/tcp/connection.hpp"
+#include "proxy/io/socket_transport.hpp"
+
+namespace seawall::gateway {
+
+class ClientTransport final : public proxy::Transport, flows::TcpConnection::User {
+ public:
+  ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection);
+
+  proxy::Io read(std::span<char> into, size_t& count) override;
+  proxy::Io write(std::string_view bytes, size_t& count) override;
+  void shutdown() override;
+  void reset_on_close(bool reset) override;
+  void expect_input() override;
+  void abort() override;
+  void acknowledge_now() override;
+  void narrow() override;
+  [[nodiscard]] bool was_reset() const override;
+  [[nodiscard]] bool is_closing() const override;
+  [[nodiscard]] size_t unacknowledged_bytes() const override;
+  [[nodiscard]] size_t held_bytes() const override;
+  [[nodiscard]] Duration round_trip() const override;
+
+ private:
+  void on_news() override { poller_.enqueue(*this); }
+  void on_socket(UniqueFd given) override;
+  void on_socket_retired() override;
+
+  std::unique_ptr<flows::TcpConnection> connection_;
+  std::unique_ptr<proxy::SocketTransport> kernel_;
+  bool is_shut_down_ = false;
+  bool is_narrow_ = false;
+};
+
+}  // namespace seawall::gateway

@@ -1,0 +1,49 @@
+// Decides on each request of a shard, with no word to its supervisor: admission screens it, the ledger claims
+// its key if it has one, and admission gives it a permit. For a request that takes a detour it holds nothing.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "admission/shard_end.hpp"
+#include "detour/router.hpp"
+#include "gateway/shard_report.hpp"
+#include "ledger/shard_end.hpp"
+#include "node/shard_node.hpp"
+#include "proxy/worker/ticket.hpp"
+
+namespace seawall::gateway {
+
+class RequestAdmitter final : public proxy::Admitter {
+ public:
+  using IsProtected = std::function<bool(const IpAddress& source)>;
+
+  /// It adds to the counts in `report`, and keeps its levels of requests.
+  RequestAdmitter(node::ShardNode& node, admission::ShardEnd& admission, ledger::ShardEnd& ledger,
+                  const detour::Router& router, IsProtected is_protected, ShardReport& report);
+
+  std::unique_ptr<proxy::Ticket> new_ticket() override;
+  /// It holds the key for a second at most.
+  std::unique_ptr<proxy::Ticket> claim_early(std::string_view service, proxy::Keyed keyed) override;
+  /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.
+  /// It calls this itself.
+  void check_deadlines(Instant now, bool can_free_keys);
+
+ private:
+  class Case;
+
+  [[nodiscard]] admission::Request describe(const proxy::Query& query, Instant now) const;
+  /// One that is within reach, if that origin has any.
+  [[nodiscard]] std::optional<config::NodeId> gateway_at(std::string_view origin) const;
+  void watch(Case& waiting);
+
+  node::ShardNode& node_;
+  admission::ShardEnd& admission_;
+  ledger::ShardEnd& ledger_;
+  const detour::Router& router_;
+  IsProtected is_protected_;
+  ShardReport& report_;
+  absl::flat_hash_set<Case*> watched_;  ///< They wait for a claim, or hold an early one.
+  Timer deadlines_;
+};
+
+}  // namespace seawall::gateway

@@ -1,0 +1,32 @@
+// The supervisor's watch on the applications: their health, and the requests that may lie unread at them.
+#pragma once
+
+#include "admission/supervisor_end.hpp"
+#include "gateway/supervisor/unread_copies.hpp"
+#include "proxy/health.hpp"
+
+namespace seawall::gateway {
+
+class Applications {
+ public:
+  Applications(node::Node& node, admission::SupervisorEnd& admission, const proxy::wire::Setup& setup,
+               proxy::HealthChecks::OnTrial on_trial);
+  ~Applications();
+
+  void reconfigure(const proxy::wire::Setup& setup);
+
+  proxy::HealthChecks& health() { return health_; }
+  [[nodiscard]] const proxy::HealthChecks& health() const { return health_; }
+  [[nodiscard]] const proxy::Limbo& limbo() const { return limbo_; }
+
+ private:
+  void tick();
+
+  admission::Custody& custody_;
+  proxy::Limbo limbo_;
+  UnreadCopies unread_copies_;
+  proxy::HealthChecks health_;
+  Ticker ticker_;
+};
+
+}  // namespace seawall::gateway

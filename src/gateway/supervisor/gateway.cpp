@@ -1,0 +1,87 @@
+#include "gateway/gateway.hpp"
+
+#include "flows/gateway_end.hpp"
+#include "gateway/supervisor/supervisor.hpp"
+#include "rollout/gateway_end.hpp"
+#include "steering/gateway_end.hpp"
+#include "store/gateway_end.hpp"
+
+namespace seawall::gateway {
+namespace {
+
+/// After the last socket has closed, for its last bytes to reach the client and its answer the ledger.
+constexpr Duration kLastWords = 2s;
+/// For voters that are out of reach, while no other has some of those answers.
+constexpr Duration kLedgerPatience = 60s;
+
+class Gateway {
+ public:
+  explicit Gateway(const node::Directories& directories)
+      : node_(config::Role::gateway, directories),
+        rules_(node_, [this] { return sample_clients(); }),
+        store_witness_(node_),
+        // By this path, a shard is the same program as its parent even after an upgrade has replaced the
+        // file.
+        supervisor_(node_, {"/proc/self/exe", kShardCommand}, supervisor_handlers()),
+        tunnels_(node_.loop(), node_.mesh(), node_.config(), directories.state),
+        farewell_(node_.loop(), [this](Instant) { say_farewell(); }) {
+    supervisor_.shards().on_start([this](ipc::ShardId shard) {
+      const UniqueFd spent_cookies = tunnels_.spent_cookies(shard.index);
+      supervisor_.shards().send(shard.index, ipc::Subject::flows, {}, {spent_cookies.get()});
+    });
+    steering::add_sibling_board(node_);
+    node_.add_status("flows", [this] { return tunnels_.status(); });
+    node_.add_metrics([this](node::Metrics& metrics) { tunnels_.collect(metrics); });
+    node_.on_shutdown([this](std::function<void()> done) {
+      done_ = std::move(done);
+      supervisor_.drain([this] {
+        supervisor_.ledger().resign();
+        drained_ = Clock::now();
+        farewell_.set(Clock::now() + kLastWords);
+      });
+    });
+  }
+
+  void run() {
+    node_.notify_ready();
+    node_.run();
+  }
+
+ private:
+  Supervisor::Handlers supervisor_handlers() {
+    return {.on_room = [this](flows::Room room) { tunnels_.set_room(std::move(room)); },
+            .on_ban = [this](const IpAddress& source, Duration lifetime) { rules_.block(source, lifetime); },
+            .partners = [this]() -> const rollout::Partners& { return rules_.partners(); }};
+  }
+
+  rollout::ClientSample sample_clients() {
+    const admission::Sockets& sockets = supervisor_.admission().supervisor().sockets();
+    return {sockets.count(), sockets.sample(rollout::kMaxSampledClients)};
+  }
+
+  void say_farewell() {
+    if (retired_ && supervisor_.ledger().has_unstored_outcomes() && Clock::now() - drained_ < kLedgerPatience)
+      return farewell_.set(Clock::now() + 300ms);
+    if (std::exchange(retired_, true)) return done_();
+    tunnels_.retire();
+    farewell_.set(Clock::now() + 300ms);
+  }
+
+  node::Node node_;
+  rollout::GatewayEnd rules_;
+  store::GatewayEnd store_witness_;
+  Supervisor supervisor_;
+  flows::GatewayEnd tunnels_;
+  Timer farewell_;
+  std::function<void()> done_;
+  Instant drained_;
+  bool retired_ = false;
+};
+
+}  // namespace
+
+void run(const node::Directories& directories) {
+  Gateway(directories).run();
+}
+
+}  // namespace seawall::gateway

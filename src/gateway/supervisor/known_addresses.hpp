@@ -1,0 +1,48 @@
+// The gateways' addresses that an application can learn, and that mesh.toml does not give: those from which
+// they connect to it, and the public ones of a host that it shares with one.
+//
+// An application may store such an address and show it later, through any gateway. So each gateway finds its
+// own and tells the others, and all keep the whole list on disk.
+#pragma once
+
+#include <map>
+
+#include "base/thread_pool.hpp"
+#include "node/node.hpp"
+#include "proxy/health.hpp"
+
+namespace seawall::gateway {
+
+class KnownAddresses {
+ public:
+  explicit KnownAddresses(node::Node& node);
+
+  /// Notes where the applications are, and from which addresses they have taken connections.
+  void learn(const std::vector<proxy::HealthChecks::Finding>& findings);
+  /// Of every gateway in the mesh.
+  [[nodiscard]] std::vector<IpAddress> all() const;
+
+ private:
+  using Lists = std::map<config::NodeId, std::vector<IpAddress>>;
+
+  static Lists parse(std::string_view text);
+  [[nodiscard]] std::string to_text() const;
+  void list_interfaces();
+  void look_at_host();
+  void hear(config::NodeId teller, std::string_view text);
+  void tell(config::NodeId gateway);
+  void save();
+
+  node::Node& node_;
+  Path file_;
+  Lists lists_;  // a gateway's former addresses come before its present ones
+  std::vector<Endpoint> applications_;
+  std::vector<IpAddress> used_sources_;
+  std::vector<IpAddress> on_host_;
+  bool is_listing_ = false;
+  ThreadPool disk_;
+  ThreadPool kernel_;
+  Ticker looking_;
+};
+
+}  // namespace seawall::gateway

@@ -1,0 +1,63 @@
+#include "gateway/supervisor/regulars.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+#include <sstream>
+
+namespace seawall::gateway {
+namespace {
+
+// Each further line has an address and, from version 2, its requests a second.
+constexpr std::string_view kVersion1 = "seawall regulars 1";
+constexpr std::string_view kVersion2 = "seawall regulars 2";
+constexpr float kRateInVersion1 = 10;
+
+constexpr float kLeastRate = 1;
+constexpr size_t kMostRegulars = 50'000;
+
+}  // namespace
+
+Regulars::Regulars(Loop& loop, Path file, admission::Sources& sources)
+    : file_(std::move(file)),
+      sources_(sources),
+      saved_(fmt::format("{}\n", kVersion2)),
+      disk_(loop, 1),
+      saving_(loop, 20s, [this](Instant now) { save(now); }) {
+  load();
+}
+
+void Regulars::load() {
+  std::ifstream file(file_);
+  std::string line;
+  if (!std::getline(file, line) || (line != kVersion1 && line != kVersion2)) return;
+  saved_.clear();
+  while (std::getline(file, line)) {
+    std::istringstream words(line);
+    std::string text;
+    float rate = 0;
+    if (!(words >> text >> rate)) rate = kRateInVersion1;
+    if (const auto address = IpAddress::parse(text); address && rate > 0 && rate < 1e9)
+      sources_.restore(admission::source_of(*address), rate, Clock::now());
+  }
+}
+
+void Regulars::save(Instant now) {
+  auto regulars = sources_.regulars(kLeastRate, now);
+  std::ranges::sort(regulars, std::greater(), [](const auto& regular) { return regular.second; });
+  regulars.resize(std::min(regulars.size(), kMostRegulars));
+  std::string text = fmt::format("{}\n", kVersion2);
+  for (const auto& [source, rate] : regulars)
+    text += fmt::format("{} {:.0f}\n", admission::address_of(source).to_string(), rate);
+  if (text == saved_) return;
+  disk_.run(
+      [file = file_, text = saved_ = text] {
+        write_file(file, text);
+        return true;
+      },
+      [](const Outcome<bool>& outcome) {
+        if (!outcome.value) spdlog::warn("{}", outcome.error);
+      });
+}
+
+}  // namespace seawall::gateway

@@ -1,0 +1,112 @@
+#include "gateway/supervisor/resolver.hpp"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <thread>
+
+#include "base/asio_address.hpp"
+#include "base/error.hpp"
+
+namespace seawall::gateway {
+
+std::set<IpAddress> look_up(const std::string& name) {
+  boost::asio::io_context context;
+  boost::asio::ip::tcp::resolver resolver(context);
+  boost::system::error_code error;
+  std::set<IpAddress> addresses;
+  for (const auto& entry : resolver.resolve(name, "", error))
+    addresses.insert(from_asio(entry.endpoint()).address);
+  if (addresses.empty()) throw Error("cannot resolve {}: {}", name, error.message());
+  return addresses;
+}
+
+void require_outside(const std::vector<Prefix>& announced, const std::string& name,
+                     const std::set<IpAddress>& addresses) {
+  for (const IpAddress& address : addresses) {
+    if (std::ranges::any_of(announced, [&](const Prefix& prefix) { return prefix.contains(address); }))
+      throw Error("{} resolves to {}, one of the mesh's own addresses", name, address.to_string());
+  }
+}
+
+std::string to_string(const std::set<IpAddress>& addresses) {
+  std::vector<std::string> texts(addresses.size());
+  std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
+  return fmt::to_string(fmt::join(texts, ", "));
+}
+
+void Resolver::configure(const config::MeshConfig& mesh, config::NodeId gateway, Instant now) {
+  const std::string& origin = mesh.find_gateway(gateway)->origin;
+  announced_ = mesh.prefixes;
+  std::map<std::string, bool> wanted;
+  for (const config::Origin& each : mesh.origins) {
+    for (const auto& [service, applications] : each.applications) {
+      for (const config::Application& application : applications) {
+        if (const auto* name = std::get_if<std::string>(&application.host))
+          wanted[*name] |= each.name == origin;
+      }
+    }
+  }
+  std::erase_if(names_, [&](const auto& entry) { return !wanted.contains(entry.first); });
+  for (const auto& [text, is_own] : wanted) {
+    names_[text].is_own = is_own;
+    names_[text].due = now;
+  }
+}
+
+bool Resolver::poll(Instant now) {
+  bool changed = false;
+  for (auto& [text, name] : names_) {
+    if (name.answer.valid() && name.answer.wait_for(0s) == std::future_status::ready)
+      changed |= collect(text, name);
+    if (!name.answer.valid() && now >= name.due) {
+      name.due = now + kPeriod;
+      std::packaged_task<std::set<IpAddress>(const std::string&)> task(look_up_);
+      name.answer = task.get_future();
+      std::thread(std::move(task), text).detach();
+    }
+    for (const IpAddress& address : name.addresses) last_seen_[address] = now;
+  }
+  const size_t forgotten =
+      std::erase_if(last_seen_, [&](const auto& seen) { return now - seen.second > kMemory; });
+  return changed || forgotten > 0;
+}
+
+bool Resolver::collect(const std::string& text, Name& name) {
+  std::set<IpAddress> found;
+  try {
+    found = name.answer.get();
+    require_outside(announced_, text, found);
+  } catch (const std::exception& error) {
+    if (std::exchange(name.resolves, false) != false && name.is_own)
+      spdlog::warn("{}; keeping its {} known addresses", error.what(), name.addresses.size());
+    return false;
+  }
+  name.resolves = true;
+  if (found == name.addresses) return false;
+  name.addresses = std::move(found);
+  spdlog::info("{} is at {}", text, to_string(name.addresses));
+  return true;
+}
+
+bool Resolver::is_starting() const {
+  return std::ranges::any_of(names_,
+                             [](const auto& entry) { return entry.second.is_own && !entry.second.resolves; });
+}
+
+std::set<IpAddress> Resolver::addresses(const config::Application& application) const {
+  if (const auto* address = std::get_if<IpAddress>(&application.host)) return {*address};
+  const auto found = names_.find(std::get<std::string>(application.host));
+  return found == names_.end() ? std::set<IpAddress>() : found->second.addresses;
+}
+
+std::vector<IpAddress> Resolver::recent() const {
+  std::vector<IpAddress> all;
+  all.reserve(last_seen_.size());
+  for (const auto& [address, seen] : last_seen_) all.push_back(address);
+  return all;
+}
+
+}  // namespace seawall::gateway

@@ -1,0 +1,28 @@
+// What shards need to know, taken from the mesh's description and the files that it names.
+#pragma once
+
+#include "gateway/supervisor/resolver.hpp"
+#include "node/node.hpp"
+#include "proxy/worker.pb.h"
+
+namespace seawall::gateway {
+
+/// Reads certificates afresh and makes a new session-ticket key. Throws InputError, naming the service, if a
+/// file is unusable, so that a bad one never reaches a shard.
+proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
+                                  const Path& profile);
+
+/// When the service's certificate expires, in Unix time, or nothing for plain HTTP.
+std::optional<std::time_t> expiry_of(const proxy::wire::Service& service);
+
+/// Throws InputError if `next` would replace a certificate that is still good with one that has expired.
+void check_replacements(const proxy::wire::Setup& present, const proxy::wire::Setup& next);
+
+/// Loads every service, and throws as that does. Applications that have a host name are left out.
+proxy::wire::Setup make_setup(const node::Node& node);
+
+/// Gives each service its applications at that gateway's origin, and hides those of all origins.
+void set_applications(proxy::wire::Setup& setup, const config::MeshConfig& mesh, config::NodeId gateway,
+                      const Resolver& resolver);
+
+}  // namespace seawall::gateway

@@ -1,0 +1,294 @@
+#include "gateway/supervisor/supervisor.hpp"
+
+#include <spdlog/spdlog.h>
+#include <systemd/sd-daemon.h>
+
+#include "base/error.hpp"
+#include "gateway/partners.hpp"
+#include "gateway/supervisor/setup.hpp"
+#include "proxy/descriptor_budget.hpp"
+#include "proxy/keys/stored_answer.hpp"
+
+namespace seawall::gateway {
+namespace {
+
+/// Connections fall to shards by a hash, so some get more than their part.
+constexpr double kUsableShare = 0.95;
+
+std::string encode_resolution(const http::Response& answer) {
+  return proxy::encode_resolution(answer.status, answer.content_type, answer.body);
+}
+
+double connections_per_shard() {
+  return kUsableShare * proxy::DescriptorBudget::of_this_process().connections;
+}
+
+/// Shards that are there only for their descriptors do not multiply the memory that clients can tie up.
+proxy::wire::Setup setup_for(const node::Node& node, size_t shards) {
+  constexpr size_t kBytesForEachWorker = size_t{512} << 20;
+  constexpr size_t kLeastBytes = size_t{32} << 20;
+  proxy::wire::Setup setup = make_setup(node);
+  setup.set_most_socket_bytes(
+      std::max(kBytesForEachWorker * node.config().gateway.workers / shards, kLeastBytes));
+  return setup;
+}
+
+/// Sites cannot tell apart the services at one endpoint. While any is healthy here, the others' requests come
+/// too, and take detours.
+std::vector<std::uint64_t> closed_services(const std::vector<config::Service>& services,
+                                           const std::vector<bool>& healthy) {
+  std::set<Endpoint> open;
+  for (size_t index = 0; index < services.size(); ++index) {
+    if (healthy[index]) open.insert(services[index].endpoint);
+  }
+  std::vector<std::uint64_t> closed;
+  for (const config::Service& service : services) {
+    if (!open.contains(service.endpoint)) closed.push_back(stable_hash(service.name));
+  }
+  return closed;
+}
+
+}  // namespace
+
+size_t shards_needed(const config::GatewaySettings& settings) {
+  const size_t for_connections = std::ceil(settings.max_connections / connections_per_shard());
+  return std::min(std::max<size_t>(settings.workers, for_connections), ipc::kMostShards);
+}
+
+Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command, Handlers handlers)
+    : node_(node),
+      handlers_(std::move(handlers)),
+      setup_(setup_for(node, shards_needed(node.config().gateway))),
+      shards_(node.loop(), std::move(shard_command), shards_needed(node.config().gateway)),
+      shard_config_(node, shards_),
+      admission_(node, shards_, std::bind_front(&Supervisor::ban, this)),
+      applications_(node, admission_, setup_,
+                    [this](const proxy::wire::BodyTrial& trial) {
+                      wire::Orders orders;
+                      *orders.add_body_trials() = trial;
+                      broadcast(orders);
+                    }),
+      ledger_(node, encode_resolution, proxy::stored_status, proxy::read_redirect),
+      regulars_(node.loop(), node.directories().state / "regulars", admission_.supervisor().sources()),
+      levels_(shards_.size()),
+      ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
+      ticket_rotation_(node.loop(), [this](Instant) {
+        try {
+          reload();
+        } catch (const Error& error) {
+          spdlog::error("{}", error.what());
+        }
+      }) {
+  ledger_.supervise(shards_);
+  shards_.on_start(std::bind_front(&Supervisor::brief, this));
+  shards_.on_exit([this](ipc::ShardId shard) { levels_[shard.index] = {}; });
+  shards_.on_receive(ipc::Subject::proxy, std::bind_front(&Supervisor::on_report, this));
+  shards_.on_receive(ipc::Subject::body_trials, [this](size_t, const ipc::Message& message) {
+    if (const auto wanted = mesh::decode<proxy::wire::BodyTrial>(as_bytes(message.bytes)))
+      applications_.health().request_trial(*wanted);
+  });
+  follow_applications();
+  share_conditions();
+  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
+  node.before_reload([this] { check_replacements(setup_, make_setup(node_)); });
+  node.on_reload([this] { reload(); });
+  node.add_needs([this] { return missing_applications(); });
+  node.add_need("workers that answer", [this] { return shards_.all_answer(); });
+  node.add_status("proxy", [this] { return status(); });
+  node.add_status("detours", [this] { return detours_status(); });
+  node.add_metrics([this](node::Metrics& metrics) {
+    collect(metrics);
+    collect_detours(metrics);
+  });
+}
+
+void Supervisor::brief(ipc::ShardId shard) {
+  wire::Orders orders;
+  *orders.mutable_setup() = setup_;
+  *orders.mutable_conditions() = conditions_;
+  orders.set_partners(handlers_.partners().message());
+  shards_.send(shard.index, ipc::Subject::proxy, orders.SerializeAsString(), {usage_.fd()});
+}
+
+void Supervisor::broadcast(const wire::Orders& orders) {
+  shards_.broadcast(ipc::Subject::proxy, orders.SerializeAsString());
+}
+
+void Supervisor::on_report(size_t shard, const ipc::Message& message) {
+  auto report = ipc::from_bytes<ShardReport>(message.bytes);
+  counts_ += report.counts;
+  for (const auto& [name_hash, counts] : report.counts.proxy.services) {
+    if (name_hash != 0) served_[name_hash] += counts;
+  }
+  levels_[shard] = report.levels;
+  const Instant now = Clock::now();
+  if (drain_ && report.counts.later_requests + report.counts.proxy.passed_bytes() > 0)
+    drain_->on_request(now);
+  const bool crowds_out_several =
+      report.crowded_out != 0 && crowding_.follows_another(report.crowded_out, now);
+  counts_.refused_for_room += crowds_out_several ? 1 : 0;
+  if (crowds_out_several || report.counts.refused_for_room > 0) last_refusal_for_room_ = now;
+}
+
+ShardReport::Levels Supervisor::levels() const {
+  ShardReport::Levels sum;
+  for (const ShardReport::Levels& levels : levels_) sum += levels;
+  return sum;
+}
+
+void Supervisor::reload() {
+  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
+  try {
+    proxy::wire::Setup next = setup_for(node_, shards_.size());
+    check_replacements(setup_, next);
+    setup_ = std::move(next);
+  } catch (const Error& error) {
+    throw Error("keeping the present certificates and applications: {}", error.what());
+  }
+  ticket_keys_.publish(setup_);
+  follow_applications();
+  owes_setup_ = true;
+  share_setup(Clock::now());
+  if (const size_t needed = shards_needed(node_.config().gateway); needed != shards_.size())
+    spdlog::warn("this gateway keeps its {} shards until a restart, which will give it {}", shards_.size(),
+                 needed);
+}
+
+void Supervisor::follow_applications() {
+  described_ = node_.config();
+  resolver_.configure(described_, node_.self().id, Clock::now());
+  set_applications(setup_, described_, node_.self().id, resolver_);
+}
+
+// Shards keep the applications that they have until a reload's new names have been looked up.
+void Supervisor::share_setup(Instant now) {
+  owes_setup_ |= resolver_.poll(now);
+  if (!owes_setup_ || (has_started_ && resolver_.is_starting())) return;
+  owes_setup_ = false;
+  set_applications(setup_, described_, node_.self().id, resolver_);
+  applications_.reconfigure(setup_);
+  wire::Orders orders;
+  *orders.mutable_setup() = setup_;
+  broadcast(orders);
+  share_conditions();
+  shards_.flush();  // before a reload is reported as done
+}
+
+void Supervisor::ban(const IpAddress& source, Duration lifetime) {
+  ++bans_;
+  if (const Instant now = Clock::now(); now >= next_ban_told_) {
+    next_ban_told_ = now + 1s;
+    spdlog::info("banning {} for {:.0f} s: it keeps ignoring refusals ({} bans so far)", source.to_string(),
+                 to_seconds(lifetime), bans_);
+  }
+  wire::Orders orders;
+  orders.add_banned_addresses(source.bytes().data(), source.bytes().size());
+  broadcast(orders);
+  handlers_.on_ban(source, lifetime);
+}
+
+void Supervisor::drain(std::function<void()> on_drained) {
+  spdlog::info("draining {} connections", admission_.connections());
+  const config::GatewaySettings& settings = node_.config().gateway;
+  drain_.emplace(from_seconds(settings.drain_s), from_seconds(settings.application_timeout_s), Clock::now());
+  on_drained_ = std::move(on_drained);
+  tick(Clock::now());
+}
+
+std::vector<bool> Supervisor::share_conditions() {
+  wire::Orders orders;
+  proxy::wire::Conditions& conditions = *orders.mutable_conditions();
+  *conditions.mutable_ticket_keys() = ticket_keys_.usable(Clock::now());
+  conditions.set_workers(shards_.size());
+  conditions.set_draining(drain_ || is_dismissed_);
+  conditions.set_crowded(admission_.supervisor().is_short_of_connections());
+  conditions.set_closing(has_reached(Drain::Stage::closing));
+  const auto findings = applications_.health().findings();
+  known_addresses_.learn(findings);
+  for (const IpAddress& address : known_addresses_.all()) conditions.add_known_addresses(address.to_string());
+  const auto& services = node_.config().services;
+  std::vector<bool> healthy(services.size());
+  for (const auto& finding : findings) {
+    const auto service = std::ranges::find(services, finding.service, &config::Service::name);
+    if (finding.healthy && service != services.end()) healthy[service - services.begin()] = true;
+    if (finding.healthy) continue;
+    proxy::wire::Conditions::Sick& sick = *conditions.add_sick_applications();
+    sick.set_service(finding.service);
+    sick.set_endpoint(finding.application.to_string());
+    sick.set_barred(finding.barred);
+  }
+  if (conditions.SerializeAsString() != conditions_.SerializeAsString()) {
+    conditions_ = conditions;
+    broadcast(orders);
+  }
+  return healthy;
+}
+
+void Supervisor::share_partners() {
+  const rollout::Partners& partners = handlers_.partners();
+  if (std::exchange(partners_digest_, partners.digest()) == partners.digest()) return;
+  wire::Orders orders;
+  orders.set_partners(partners.message());
+  broadcast(orders);
+}
+
+void Supervisor::share_backlogs() {
+  wire::Orders orders;
+  for (const Endpoint& application : applications_.limbo().backlogged())
+    orders.add_backlogged_applications(application.to_string());
+  if (orders.backlogged_applications_size() > 0) broadcast(orders);
+}
+
+void Supervisor::advance_drain(Instant now) {
+  const bool has_site = !node_.mesh().peers(config::Role::site).empty();
+  has_had_site_ |= has_site;
+  if (!drain_) return;
+  const ShardReport::Levels all = levels();
+  if (all.transferring > 0) drain_->on_transfer(now);
+  // Once the last session with a site has ended, no client can be heard or answered.
+  const size_t clients = has_had_site_ && !has_site ? 0 : admission_.connections();
+  drain_->tick(now, clients + all.requests + all.at_applications);  // guests too
+  // The settings bound a drain, and the unit cannot know them.
+  sd_notify(0, "EXTEND_TIMEOUT_USEC=60000000");
+}
+
+void Supervisor::offer_room(const std::vector<bool>& healthy) {
+  const double most_connections =
+      std::min<double>(node_.config().gateway.max_connections, shards_.size() * connections_per_shard());
+  const bool serves = has_started_ && shards_.ready_count() > 0;
+  const bool shut = !serves || std::ranges::count(healthy, true) == 0 ||
+                    has_reached(Drain::Stage::shutting) || admission_.connections() >= most_connections;
+  const bool takes_requests =
+      serves && !is_dismissed_ && !has_reached(Drain::Stage::shutting) && ledger_.available();
+  // Guests use its share while it waits for its own clients, and are no reason to wait.
+  const bool stays = !drain_ || admission_.connections() > 0;
+  // Connections are not spread quite evenly over the shards, and some rest in their pools.
+  const double places = 0.8 * shards_.size() * proxy::DescriptorBudget::of_this_process().applications /
+                        std::max<size_t>(healthy.size(), 1);
+  admission_.supervisor().set_conditions({.healthy = healthy,
+                                          .places = places,
+                                          .withdrawn = shut || drain_ || !takes_requests,
+                                          .draining = drain_ || is_dismissed_,
+                                          .takes_guests = takes_requests && stays && levels().congested == 0,
+                                          .lends = !applications_.limbo().doubts_previous_run(),
+                                          .is_exempt = [this](const IpAddress& client) {
+                                            return is_partner(client, handlers_.partners(),
+                                                              node_.config().gateway);
+                                          }});
+  flows::Room room = shut ? flows::Room() : admission_.supervisor().room();
+  if (!shut) room.closed_services = closed_services(node_.config().services, healthy);
+  handlers_.on_room(std::move(room));
+}
+
+void Supervisor::tick(Instant now) {
+  is_dismissed_ = dismissal_.is_in_force(now);
+  share_setup(now);
+  has_started_ |= shards_.ready_count() == shards_.size();
+  advance_drain(now);
+  share_partners();
+  share_backlogs();
+  offer_room(share_conditions());
+  if (on_drained_ && has_reached(Drain::Stage::over)) std::exchange(on_drained_, nullptr)();
+}
+
+}  // namespace seawall::gateway

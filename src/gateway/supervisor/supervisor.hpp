@@ -1,0 +1,109 @@
+// All that a gateway does beside its requests' path, but for tunnels and rules: it runs the shards, shares
+// the cap, checks the applications, holds the voter, and drains.
+#pragma once
+
+#include "admission/supervisor_end.hpp"
+#include "gateway/crowding.hpp"
+#include "gateway/orders.pb.h"
+#include "gateway/shard_report.hpp"
+#include "gateway/supervisor/applications.hpp"
+#include "gateway/supervisor/dismissal.hpp"
+#include "gateway/supervisor/drain.hpp"
+#include "gateway/supervisor/futile_retries.hpp"
+#include "gateway/supervisor/known_addresses.hpp"
+#include "gateway/supervisor/regulars.hpp"
+#include "gateway/supervisor/resolver.hpp"
+#include "gateway/supervisor/ticket_keys.hpp"
+#include "ledger/ledger.hpp"
+#include "node/shard_node.hpp"
+#include "proxy/worker/usage.hpp"
+#include "rollout/partners.hpp"
+
+namespace seawall::gateway {
+
+/// Enough for `workers` and, with this process's limit on descriptors, for `max_connections`.
+size_t shards_needed(const config::GatewaySettings& settings);
+
+class Supervisor {
+ public:
+  struct Handlers {
+    std::function<void(flows::Room)> on_room;
+    std::function<void(const IpAddress& source, Duration lifetime)> on_ban;
+    std::function<const rollout::Partners&()> partners;
+  };
+
+  /// `shard_command` starts a process that runs a Shard. It adds its status and metrics to the node, and
+  /// follows its reloads.
+  Supervisor(node::Node& node, std::vector<std::string> shard_command, Handlers handlers);
+
+  /// Sends new clients elsewhere and lets the connections end. Calls back when none is left, or waiting
+  /// longer is in vain.
+  void drain(std::function<void()> on_drained);
+
+  ipc::ShardPool& shards() { return shards_; }
+  admission::SupervisorEnd& admission() { return admission_; }
+  ledger::Ledger& ledger() { return ledger_; }
+  /// Summed over the shards, as they last reported.
+  [[nodiscard]] ShardReport::Levels levels() const;
+
+ private:
+  void brief(ipc::ShardId shard);
+  void broadcast(const wire::Orders& orders);
+  void on_report(size_t shard, const ipc::Message& message);
+  void ban(const IpAddress& source, Duration lifetime);
+  void reload();
+  void follow_applications();
+  void share_setup(Instant now);
+  void advance_drain(Instant now);
+  void share_partners();
+  void share_backlogs();
+  void offer_room(const std::vector<bool>& healthy);
+  void tick(Instant now);
+  /// Returns which services have a healthy application.
+  std::vector<bool> share_conditions();
+  [[nodiscard]] bool has_reached(Drain::Stage stage) const { return drain_ && drain_->stage() >= stage; }
+
+  [[nodiscard]] std::vector<std::string> missing_applications() const;
+  [[nodiscard]] ServiceCounts served(const std::string& service) const;
+  [[nodiscard]] http::Json status() const;
+  [[nodiscard]] http::Json detours_status() const;
+  void collect(node::Metrics& metrics) const;
+  void collect_served(node::Metrics& metrics, const std::string& service) const;
+  void collect_detours(node::Metrics& metrics) const;
+
+  node::Node& node_;
+  Handlers handlers_;
+  proxy::wire::Setup setup_;
+  config::MeshConfig described_;  // as it was for setup_, which a failed reload leaves
+  Resolver resolver_;
+  bool owes_setup_ = false;
+  TicketKeys ticket_keys_{node_.mesh(), setup_};
+  proxy::wire::Conditions conditions_;
+  std::uint64_t partners_digest_ = 0;
+  ipc::SharedMemory usage_ = proxy::Usage::make_memory();
+  ipc::ShardPool shards_;
+  node::ShardConfigurer shard_config_;
+  admission::SupervisorEnd admission_;
+  Applications applications_;
+  ledger::Ledger ledger_;
+  Regulars regulars_;
+  KnownAddresses known_addresses_{node_};
+  Dismissal dismissal_{node_};
+  bool is_dismissed_ = false;
+  bool has_had_site_ = false;
+  bool has_started_ = false;  // all its shards have been ready
+  std::optional<Drain> drain_;
+  std::function<void()> on_drained_;
+  std::vector<ShardReport::Levels> levels_;
+  ShardReport::Counts counts_;
+  std::map<std::uint64_t, ServiceCounts> served_;  // by the hash of the service's name
+  FutileRetries futile_retries_{node_, [this] { return counts_.proxy; }};
+  Crowding crowding_;
+  std::optional<Instant> last_refusal_for_room_;
+  std::uint64_t bans_ = 0;
+  Instant next_ban_told_;
+  Ticker ticker_;
+  Timer ticket_rotation_;
+};
+
+}  // namespace seawall::gateway

@@ -1,0 +1,92 @@
+#include "gateway/supervisor/unread_copies.hpp"
+
+#include "gateway/unread.pb.h"
+#include "identity/profile.hpp"
+
+namespace seawall::gateway {
+namespace {
+
+using Connections = proxy::Orphans::Connections;
+
+/// Of sites, and of controllers. Other gateways hold none, since they may share this one's power.
+constexpr size_t kHoldersOfEachRole = 2;
+
+void add_connections(UnreadRecord& record, const Connections& connections) {
+  std::map<std::pair<IpAddress, Endpoint>, UnreadRecord::Connections*> groups;
+  for (const auto& [connection, expiry] : connections) {
+    const auto& [own, application] = connection;
+    UnreadRecord::Connections*& group = groups[{own.address, application}];
+    if (group == nullptr) {
+      group = record.add_connections();
+      group->set_own_address(own.address.to_string());
+      group->set_application(application.to_string());
+    }
+    group->add_own_ports(own.port);
+  }
+}
+
+Connections connections_of(const UnreadRecord& record) {
+  Connections connections;
+  for (const UnreadRecord::Connections& group : record.connections()) {
+    const IpAddress own = IpAddress::parse(group.own_address()).value();
+    const Endpoint application = Endpoint::parse(group.application()).value_or(Endpoint());
+    for (const std::uint16_t port : group.own_ports()) connections[{{own, port}, application}] = Instant();
+  }
+  return connections;
+}
+
+}  // namespace
+
+UnreadCopies::UnreadCopies(node::Node& node, admission::Custody& custody, proxy::Limbo& limbo)
+    : node_(node),
+      custody_(custody),
+      limbo_(limbo),
+      keyring_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey)),
+      binding_("unconfirmed requests of " + node.self().name) {
+  limbo.inherit(permits_for(custody.unread_file().get()));
+  limbo.on_listing(lifetime_.guard(std::bind_front(&UnreadCopies::tell, this)));
+  node.mesh().on_receive(mesh::Topic::unread, lifetime_.guard(std::bind_front(&UnreadCopies::hear, this)));
+}
+
+std::vector<proxy::SharedPermit> UnreadCopies::permits_for(size_t count) {
+  std::erase_if(inherited_, [](const auto& permit) { return permit.expired(); });
+  std::vector<proxy::SharedPermit> permits(inherited_.begin(), inherited_.end());
+  const size_t lacking = count - std::min(count, permits.size());
+  for (auto& permit : custody_.inherit(lacking))
+    inherited_.emplace_back(permits.emplace_back(std::move(permit)));
+  permits.resize(count);
+  return permits;
+}
+
+void UnreadCopies::hear(const mesh::Peer& from, ByteView sealed) {
+  // In a later session, it holds what this run has sent it.
+  if (!sent_.insert_or_assign(from.id, std::nullopt).second) return;
+  const std::optional<std::string> text = keyring_.open({}, binding_, as_text(sealed));
+  UnreadRecord record;
+  if (!text || !record.ParseFromString(*text) || record.requests() == 0) return;
+  if (record.boot() == custody_.unread_file().boot() || !honoured_.insert(*text).second) return;
+  limbo_.inherit_from_earlier_boot(permits_for(record.requests()), connections_of(record));
+}
+
+void UnreadCopies::tell(const Connections& connections) {
+  UnreadRecord record;
+  record.set_boot(custody_.unread_file().boot());
+  record.set_requests(custody_.unread_file().get());
+  add_connections(record, connections);
+  const std::string whole = record.SerializeAsString();
+
+  mesh::Mesh& mesh = node_.mesh();
+  std::map<config::Role, size_t> holders;
+  for (auto& [id, sent] : sent_) {
+    const mesh::Peer* peer = mesh.find_peer(id);
+    if (peer == nullptr || !peer->reachable) continue;
+    // The others get an empty record, so that none is left with an old one.
+    const std::string_view text = ++holders[peer->role] <= kHoldersOfEachRole ? whole : std::string_view();
+    const size_t hash = std::hash<std::string_view>()(text);
+    if (sent == hash || mesh.backlog_bytes(id, mesh::Topic::unread) > 0) continue;
+    mesh.send_message(id, mesh::Topic::unread, as_bytes(keyring_.seal({}, binding_, text)));
+    sent = hash;
+  }
+}
+
+}  // namespace seawall::gateway

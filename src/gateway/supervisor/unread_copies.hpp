@@ -1,0 +1,39 @@
+// Has other nodes hold the record of this gateway's unconfirmed requests. A reboot clears the runtime
+// directory, and the disk may have been full or hung, or may have been replaced.
+//
+// Each node begins a session by sending what it holds, and is sent nothing before that. So no run overwrites
+// a copy that it has not read. Copies are sealed, since a forged one could use up the gateway's permits.
+#pragma once
+
+#include "admission/custody.hpp"
+#include "ledger/keyring.hpp"
+#include "node/node.hpp"
+#include "proxy/limbo.hpp"
+
+namespace seawall::gateway {
+
+class UnreadCopies {
+ public:
+  /// Gives `limbo` permits for the previous runs' requests: at once by this host's files, and again whenever
+  /// a copy from before a reboot arrives.
+  UnreadCopies(node::Node& node, admission::Custody& custody, proxy::Limbo& limbo);
+
+ private:
+  void hear(const mesh::Peer& from, ByteView sealed);
+  void tell(const proxy::Orphans::Connections& connections);
+  /// As many as `count`. The files and the copies speak of the same requests, so they share their permits.
+  std::vector<proxy::SharedPermit> permits_for(size_t count);
+
+  node::Node& node_;
+  admission::Custody& custody_;
+  proxy::Limbo& limbo_;
+  ledger::Keyring keyring_;
+  std::string binding_;
+  /// A hash of the record that each node was last sent in its present session.
+  std::map<config::NodeId, std::optional<size_t>> sent_;
+  std::set<std::string> honoured_;
+  std::vector<std::weak_ptr<void>> inherited_;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::gateway

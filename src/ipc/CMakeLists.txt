@@ -1,0 +1,1 @@
+seawall_library(ipc base)

@@ -1,0 +1,49 @@
+// What a request gets from the ledger.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "ledger/request.hpp"
+
+namespace seawall::ledger {
+
+class Claimant;
+struct Ticket;
+
+/// The sole right to send one keyed request. If it is destroyed before mark_sent(), the key is free again. If
+/// it is destroyed after that without complete(), the outcome is lost until an operator resolves it.
+class Claim {
+ public:
+  Claim(std::weak_ptr<Claimant> claimant, Ticket ticket);
+  Claim(Claim&&) noexcept;
+  Claim& operator=(Claim&&) noexcept;
+  ~Claim();
+
+  /// Makes it stand for the same request's claim in a former scope too.
+  void join(Claim former);
+  /// False if a retry elsewhere would not learn in time that the key is free again.
+  [[nodiscard]] bool can_release() const;
+  /// Call it just before the first byte goes to the application.
+  void mark_sent();
+  /// Takes mark_sent() back, when it is certain that the request was not carried out.
+  void mark_unsent();
+  /// Stores the answer, in any form that the proxy can replay. The client need not wait for that. Call it
+  /// even if the client has left: its retry will want the answer. There is none if it is not to be kept.
+  void complete(std::optional<std::string_view> answer, int status = 200);
+
+ private:
+  class Holder;
+
+  std::unique_ptr<Holder> holder_;
+};
+
+struct Decision {
+  Verdict verdict = Verdict::unavailable;
+  std::optional<Claim> claim;  ///< With Verdict::proceed.
+  std::string answer;          ///< With Verdict::replay.
+  std::string origin;          ///< With Verdict::run_elsewhere. Any of its gateways can claim the key.
+};
+
+}  // namespace seawall::ledger

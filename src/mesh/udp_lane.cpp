@@ -1,0 +1,47 @@
+#include "mesh/udp_lane.hpp"
+
+namespace seawall::mesh {
+
+UdpShell::UdpShell(Loop& loop, UniqueFd socket, Poll poll)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      poll_(std::move(poll)),
+      timer_(loop, [this](Instant) { this->poll(); }),
+      watch_(loop, socket_.fd(), [this] { receive(); }) {
+  poll_soon();
+}
+
+Lane::Shell UdpShell::hooks() {
+  return {.transmit =
+              [this](const Endpoint& to, ByteView packet) {
+                socket_.queue(to, packet, packet[wire::kLaneOffset]);
+                poll_soon();
+              },
+          .request_poll = [this] { poll_soon(); }};
+}
+
+void UdpShell::receive() {
+  const Instant now = Clock::now();
+  const bool behind =
+      socket_.receive([&](const Endpoint& from, ByteView packet) { lane_->receive(from, packet, now); });
+  lane_->set_behind(behind, now, behind ? Clock::now() - socket_.last_wait() : now);
+}
+
+void UdpShell::poll_soon() {
+  if (!std::exchange(poll_is_coming_, true)) post(loop_, lifetime_.guard([this] { poll(); }));
+}
+
+void UdpShell::poll() {
+  poll_is_coming_ = true;
+  if (const auto due = poll_(Clock::now())) timer_.set_no_later_than(*due);
+  socket_.flush();
+  poll_is_coming_ = false;
+}
+
+UdpLane::UdpLane(Loop& loop, LaneAccess access)
+    : shell_(loop, std::move(access.socket), [this](Instant now) { return lane_.poll(now); }),
+      lane_({std::move(access.peers), std::move(access.keys)}, shell_.hooks()) {
+  shell_.attach(lane_);
+}
+
+}  // namespace seawall::mesh

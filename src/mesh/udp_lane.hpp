@@ -1,0 +1,48 @@
+// A lane on a real socket and the real clock, for a thread or a process other than the node's main one.
+#pragma once
+
+#include "base/loop.hpp"
+#include "mesh/lane.hpp"
+#include "mesh/lanes.hpp"
+#include "mesh/udp_socket.hpp"
+
+namespace seawall::mesh {
+
+/// Joins a lane to its socket and its loop.
+class UdpShell {
+ public:
+  using Poll = std::function<std::optional<Instant>(Instant now)>;
+
+  UdpShell(Loop& loop, UniqueFd socket, Poll poll);
+
+  /// Build the lane from these, and attach it before the loop runs.
+  Lane::Shell hooks();
+  void attach(Lane& lane) { lane_ = &lane; }
+
+ private:
+  void receive();
+  void poll_soon();
+  void poll();
+
+  Loop& loop_;
+  UdpSocket socket_;
+  Lane* lane_ = nullptr;
+  Poll poll_;
+  Timer timer_;
+  ReadWatch watch_;
+  Lifetime lifetime_;
+  bool poll_is_coming_ = false;
+};
+
+class UdpLane {
+ public:
+  UdpLane(Loop& loop, LaneAccess access);
+
+  Lane& mesh() { return lane_; }
+
+ private:
+  UdpShell shell_;
+  Lane lane_;
+};
+
+}  // namespace seawall::mesh

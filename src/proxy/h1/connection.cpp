@@ -1,0 +1,250 @@
+#include "proxy/h1/connection.hpp"
+
+#include "proxy/h1/reply.hpp"
+#include "proxy/request/exchange.hpp"
+#include "proxy/tls/hello_reader.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+/// A new connection has this long to speak, even if the gateway is closing or crowded.
+constexpr Duration kFirstRequestSoon = 5s;
+constexpr Duration kLinger = 10s;
+constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
+/// After so many in a row the connection is closed, which costs a client with a backlog only a handshake.
+constexpr int kMostIgnoredRefusals = 60;
+constexpr int kUsualPipeline = 4;
+
+}  // namespace
+
+Connection::Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
+                       bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat,
+                       std::vector<Seat*>& ended)
+    : ClientConnection(std::move(service), client_address, seat),
+      context_(context),
+      is_exempt_(is_exempt),
+      predates_drain_(!context.conditions.draining()),
+      client_(std::move(transport), nullptr),
+      task_(run(ended)) {
+  client_.attach(&fiber_);
+  client_.rank(service_->tls && !is_exempt_ ? Poller::Rank::handshake : Poller::Rank::request);
+  task_.start();
+}
+
+void Connection::evict(bool must_hurry) {
+  evicted_ = true;
+  must_hurry_ = must_hurry;
+  review(Clock::now());
+}
+
+void Connection::check_credentials() {
+  if (!is_established_ || std::exchange(is_checked_, true)) return;
+  const CertifiedClient* certified = client_.certified_client();
+  const bool needs_certificate = service_->tls && service_->tls->asks_for_certificate();
+  if (needs_certificate) {
+    const auto until = certified != nullptr ? service_->tls->trusted_until(*certified) : std::nullopt;
+    if (!until) return cut(Ending::tls_failed);
+    seat_.review_at = std::min(seat_.review_at, certified_until_ = *until);
+  }
+  const bool has_lost_name = client_.uses_tls() && service_->virtual_hosts != nullptr &&
+                             !service_->virtual_hosts->leads_to(client_.server_name(), *service_);
+  has_lapsed_ |= has_lost_name || client_.uses_tls() != service_->tls.has_value() ||
+                 (!needs_certificate && certified != nullptr);
+}
+
+void Connection::review(Instant now) {
+  using Phase = Exchange::Phase;
+  check_credentials();
+  has_lapsed_ |= now >= certified_until_;
+  seat_.review_at = cut_for_ ? Fiber::kNever : evicted_ || has_lapsed_ ? now : certified_until_;
+  if (cut_for_ || (!evicted_ && !has_lapsed_)) return;
+  const std::optional<Phase> phase = exchange_ != nullptr ? std::optional(exchange_->phase()) : std::nullopt;
+  if (leaving_since_ == Fiber::kNever || phase == Phase::waiting) leaving_since_ = now;
+  const Duration taken = now - leaving_since_;
+  if (evicted_ && taken >= (must_hurry_ ? kGrace : kClientPatience) && (phase || is_ending_))
+    return cut(Ending::evicted);
+  if (has_lapsed_ && (phase == Phase::reading || (phase == Phase::streaming && taken >= kGrace)))
+    return cut(Ending::broken);
+  phase ? exchange_->make_last() : fiber_.wake();
+}
+
+void Connection::cut(Ending ending) {
+  cut_for_ = ending;
+  client_.abort();
+  fiber_.wake();
+}
+
+bool Connection::holds_drain() {
+  if (!predates_drain_ && !context_.conditions.closing()) return false;
+  if (exchange_ == nullptr) return owes_bytes_ = owes_bytes_ && !client_.is_acknowledged();
+  return exchange_->holds_drain();
+}
+
+Task<> Connection::run(std::vector<Seat*>& ended) {
+  const Ending served = co_await serve();
+  const Ending ending = cut_for_.value_or(served);
+  is_ending_ = true;
+  lookahead_.reset();
+  const bool floods = ending == Ending::finished && ignored_refusals_ == kMostIgnoredRefusals;
+  const bool gives_way = evicted_ && (ending == Ending::idle || ending == Ending::finished);
+  ++context_.counters.endings(floods ? Ending::flooding : gives_way ? Ending::evicted : ending);
+  if (!used_ || ending == Ending::trickling) ++context_.counters.unused_connections();
+  co_await close(ending);
+  context_.sockets.forget(client_);
+  ended.push_back(&seat_);
+}
+
+Task<Ending> Connection::serve() {
+  std::optional<Ending> ending = co_await shake_hands();
+  is_established_ = !ending;
+  check_credentials();
+  while (!ending) {
+    const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
+    ending = co_await await_request();
+    if (ending) break;
+    check_credentials();
+    if (cut_for_ || has_lapsed_) co_return Ending::finished;
+    ending = co_await exchange(pipelined);
+  }
+  co_return *ending;
+}
+
+Instant Connection::idle_deadline() const {
+  if (evicted_) return idle_since_ + (used_ ? 0s : kGrace);
+  if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kFirstRequestSoon);
+  if (used_) return idle_since_ + context_.idle_timeout;
+  const bool gives_way = context_.conditions.crowded() && !is_exempt_;
+  return idle_since_ + std::min(gives_way ? kFirstRequestSoon : kClientPatience, context_.idle_timeout);
+}
+
+std::optional<Ending> Connection::reason_to_leave(Instant now) const {
+  if (banned_) return Ending::banned;
+  if (has_lapsed_) return Ending::idle;
+  if (now < idle_deadline()) return std::nullopt;
+  return used_ || context_.conditions.closing() ? Ending::idle : Ending::silent;
+}
+
+// The session is made only once the name is known, so it has nothing of another service's.
+Task<std::optional<Ending>> Connection::start_tls_by_name() {
+  const VirtualHosts& hosts = *service().virtual_hosts;
+  HelloReader hello;
+  while (hello.needs_input()) {
+    const size_t seen = client_.input.view().size();
+    const Io result = client_.try_receive();
+    if (result > Io::blocked) co_return client_.was_overdue() ? Ending::overloaded : Ending::tls_failed;
+    if (result == Io::done) {
+      hello.feed(client_.input.view().substr(seen));
+    } else if (const auto ending = reason_to_leave(Clock::now())) {
+      co_return ending;
+    } else {
+      co_await fiber_.wait(idle_deadline());
+    }
+  }
+  if (!hello.server_name()) co_return Ending::tls_failed;
+  VirtualHosts::Slot* chosen = hosts.find(*hello.server_name());
+  if (chosen == nullptr || !(*chosen)->tls) {
+    std::string_view alert = kUnrecognizedNameAlert;
+    client_.try_send(alert);
+    co_return Ending::tls_failed;
+  }
+  service_ = *chosen;
+  client_.start_tls(service().tls->new_session());
+  co_return std::nullopt;
+}
+
+Task<std::optional<Ending>> Connection::shake_hands() {
+  if (service().tls && service().virtual_hosts == nullptr) {
+    client_.start_tls(service().tls->new_session());
+  } else if (service().tls) {
+    if (const auto ending = co_await start_tls_by_name()) co_return ending;
+  }
+  while (true) {
+    const Io result = co_await client_.handshake(Clock::now() + 1s);
+    if (result == Io::done) co_return std::nullopt;
+    if (result != Io::blocked) co_return client_.was_overdue() ? Ending::overloaded : Ending::tls_failed;
+    if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
+  }
+}
+
+Task<std::optional<Ending>> Connection::await_request() {
+  bool may_skip_empty_line = used_;  // some clients send one after a body
+  while (!banned_) {
+    if (client_.input.view() == "\r\n" && std::exchange(may_skip_empty_line, false)) client_.input.consume(2);
+    if (!client_.input.empty()) co_return std::nullopt;
+    const Io result = client_.try_receive();
+    if (result == Io::done) continue;
+    if (result != Io::blocked) co_return result == Io::closed ? Ending::client_closed : Ending::broken;
+    const auto ending = reason_to_leave(Clock::now());
+    if (!ending) {
+      co_await fiber_.wait(idle_deadline());
+    } else if (client_.is_quiet()) {  // a request may have arrived whose event is still queued
+      co_return ending;
+    }
+  }
+  co_return Ending::banned;
+}
+
+bool Connection::is_eager(bool pipelined) {
+  constexpr Duration kNoPause = 20ms;
+  constexpr Duration kLongestRoundTrip = 700ms;  // beyond it, the kernel need not be asked
+  pipelined_ = pipelined ? std::min(pipelined_ + 1, kUsualPipeline) : 0;
+  if (pipelined || !used_) return pipelined_ == kUsualPipeline;
+  const Duration gap = Clock::now() - idle_since_;
+  return gap < kLongestRoundTrip && (gap < kNoPause || gap < client_.round_trip() + kNoPause);
+}
+
+Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
+  const bool eager = is_eager(pipelined);
+  ignored_refusals_ =
+      last_was_refused_ ? std::min(ignored_refusals_ + (eager ? 1 : 0), kMostIgnoredRefusals) : 0;
+  owes_move_ |= evicted_ || client_.is_worn() || ignored_refusals_ == kMostIgnoredRefusals;
+  if (!pipelined || refused_behind_ == kMaxRefusedBehind) waited_in_vain_.reset();
+  refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
+  const CertifiedClient* certified = client_.certified_client();
+  H1Request request(context_, fiber_, client_, client_address_, lookahead_);
+  H1Reply reply(context_, request, client_);
+  Exchange exchange(context_, service_, fiber_, request, reply,
+                    {client_address_, service_->endpoint, client_.uses_tls(),
+                     certified != nullptr ? std::optional(certified->certificate) : std::nullopt},
+                    {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_, last_found_no_room_});
+  exchange_ = &exchange;
+  if (!is_exempt_) context_.sockets.watch(client_, SocketMemory::Peer::client, source_of(client_address_));
+  const Next next = co_await exchange.run();
+  exchange_ = nullptr;
+  context_.sockets.rest(client_);
+  used_ = owes_bytes_ = true;
+  last_was_refused_ = exchange.was_refused();
+  last_found_no_room_ = exchange.was_refused_for_room();
+  owes_move_ = exchange.owes_move();
+  waited_in_vain_ = exchange.waited_in_vain();
+  idle_since_ = Clock::now();
+  co_return next;
+}
+
+Task<> Connection::close(Ending ending) {
+  // A cut answer ends without TLS's closing alert, and short of its length. A reset would also destroy the
+  // whole answers before it that are still on their way.
+  const bool spares_answers =
+      is_orderly(ending) || ending == Ending::answer_cut || ending == Ending::tls_failed;
+  if (!spares_answers) client_.reset_on_close(true);
+  if (!is_orderly(ending)) co_return;
+  const bool is_sending = !client_.is_acknowledged();
+  client_.finish_sending();
+  if (ending == Ending::finished) co_await discard_input();
+  // What lies in the socket is still this connection's, for a drain and for the count of its source.
+  if (is_sending && !co_await client_.await_delivery(kClientPatience)) client_.reset_on_close(true);
+}
+
+// Closing with unread input sends a reset, which could overtake the last answer. Many clients read an early
+// answer only once they have sent all of their request.
+Task<> Connection::discard_input() {
+  Arrival arrival(Clock::now());
+  for (Instant deadline = Clock::now() + kLinger; co_await client_.receive(deadline) == Io::done;) {
+    const size_t bytes = client_.input.view().size();
+    client_.input.consume(bytes);
+    if (!arrival.on_read(Clock::now(), bytes)) break;
+    deadline = arrival.deadline();
+  }
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,75 @@
+// One client's connection: the TLS handshake, one exchange after another, and an orderly end. The next
+// request is not read until the last has its answer, which is what keeps pipelined requests in order.
+#pragma once
+
+#include <vector>
+
+#include "proxy/h1/lookahead.hpp"
+#include "proxy/worker/context.hpp"
+#include "proxy/worker/seat.hpp"
+
+namespace seawall::proxy {
+
+class Exchange;
+
+class Connection final : public ClientConnection {
+ public:
+  /// `service` is any at its endpoint. An exempt client never gives way. When the connection is over it adds
+  /// its seat to `ended`, and can be destroyed.
+  Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
+             bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended);
+
+  void evict(bool must_hurry) override;
+  void review(Instant now) override;
+  [[nodiscard]] bool is_idle() const override { return exchange_ == nullptr; }
+  [[nodiscard]] bool awaits_name() const override {
+    return service_->virtual_hosts != nullptr && !client_.uses_tls() && is_idle();
+  }
+  [[nodiscard]] bool holds_drain() override;
+
+ private:
+  Task<> run(std::vector<Seat*>& ended);
+  Task<Ending> serve();
+  Task<std::optional<Ending>> start_tls_by_name();
+  Task<std::optional<Ending>> shake_hands();
+  Task<std::optional<Ending>> await_request();
+  Task<std::optional<Ending>> exchange(bool pipelined);
+  Task<> close(Ending ending);
+  Task<> discard_input();
+  void check_credentials();
+  /// Resets the client now. An application that has its request is heard out, as after the client's own
+  /// reset.
+  void cut(Ending ending);
+  /// Whether its client sent this request without any pause after the last answer.
+  bool is_eager(bool pipelined);
+  [[nodiscard]] Instant idle_deadline() const;
+  /// Why a connection with no request in flight should end now, if it should.
+  [[nodiscard]] std::optional<Ending> reason_to_leave(Instant now) const;
+
+  Context& context_;
+  bool is_exempt_;
+  bool predates_drain_;
+  bool owes_bytes_ = false;  // which its client may not have acknowledged
+  bool is_established_ = false;
+  bool is_ending_ = false;
+  std::optional<Ending> cut_for_;
+  bool used_ = false;
+  bool evicted_ = false;
+  bool must_hurry_ = false;
+  bool last_was_refused_ = false;
+  bool last_found_no_room_ = false;
+  bool owes_move_ = false;
+  std::optional<Refusal> waited_in_vain_;
+  std::uint8_t refused_behind_ = 0;
+  std::uint8_t pipelined_ = 0;  // requests in a row, as is the next
+  std::uint8_t ignored_refusals_ = 0;
+  Instant idle_since_ = Clock::now();
+  Instant leaving_since_ = Fiber::kNever;  // once it has been evicted, or has lapsed
+  Instant certified_until_ = Fiber::kNever;
+  Exchange* exchange_ = nullptr;  // while it runs
+  Stream client_;
+  std::unique_ptr<Lookahead> lookahead_;
+  Task<> task_;
+};
+
+}  // namespace seawall::proxy

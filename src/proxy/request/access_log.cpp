@@ -1,0 +1,94 @@
+#include "proxy/request/access_log.hpp"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/error.hpp"
+#include "base/unique_fd.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr size_t kMostWaitingBytes = size_t{32} << 20;
+
+UniqueFd open_log(const Path& path) {
+  return UniqueFd(check_errno(::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0640),
+                              "open the access log " + path.string()));
+}
+
+}  // namespace
+
+struct AccessLog::Writer {
+  UniqueFd file;  // the thread's
+  std::atomic<size_t> waiting_bytes = 0;
+  boost::asio::thread_pool thread{1};
+};
+
+AccessLog::AccessLog() = default;
+
+AccessLog::~AccessLog() {
+  flush();
+  if (writer_) writer_->thread.join();
+}
+
+void AccessLog::check(const Path& path) {
+  if (::access(path.c_str(), W_OK) != 0 || std::filesystem::is_directory(path)) open_log(path);
+}
+
+void AccessLog::open(const Path& path) {
+  flush();
+  is_on_ = !path.empty();
+  if (is_on_ && !writer_) writer_ = std::make_unique<Writer>();
+  if (!writer_) return;
+  boost::asio::post(writer_->thread, [&file = writer_->file, path] {
+    file.reset();
+    try {
+      if (!path.empty()) file = open_log(path);
+    } catch (const Error& error) {
+      spdlog::error("{}", error.what());
+    }
+  });
+}
+
+void AccessLog::add(const Entry& entry) {
+  const auto now = std::chrono::system_clock::now();
+  const auto millisecond = now.time_since_epoch() / 1ms % 1000;
+  const nlohmann::ordered_json line = {
+      {"time",
+       fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(now)), millisecond)},
+      {"service", entry.service},
+      {"client", entry.client.to_string()},
+      {"method", entry.method},
+      {"path", entry.target.substr(0, entry.target.find_first_of("?;#"))},
+      {"status", entry.status},
+      {"outcome", entry.outcome},
+      {"sent_bytes", entry.sent_bytes},
+      {"took_us", entry.took / 1us}};
+  lines_ += line.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+  lines_ += '\n';
+  if (lines_.size() > 65536) flush();
+}
+
+void AccessLog::flush() {
+  if (lines_.empty()) return;
+  std::string lines = std::exchange(lines_, {});
+  if (writer_->waiting_bytes > kMostWaitingBytes) {
+    if (!std::exchange(is_losing_, true))
+      spdlog::warn("the access log is losing lines: its file takes them too slowly");
+    return;
+  }
+  is_losing_ &= writer_->waiting_bytes > 0;
+  writer_->waiting_bytes += lines.size();
+  boost::asio::post(writer_->thread, [&writer = *writer_, lines = std::move(lines)] {
+    std::ignore = write(writer.file.get(), lines.data(), lines.size());
+    writer.waiting_bytes -= lines.size();
+  });
+}
+
+}  // namespace seawall::proxy

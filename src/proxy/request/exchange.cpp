@@ -1,0 +1,311 @@
+#include "proxy/request/exchange.hpp"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "ledger/request.hpp"
+#include "proxy/http/forwarding.hpp"
+#include "proxy/keys/redirect.hpp"
+#include "proxy/keys/stored_answer.hpp"
+#include "proxy/worker/detour.hpp"
+#include "proxy/worker/replay.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kLongWait = 250ms;
+/// A host's refusal that comes within this leaves time to try another.
+constexpr Duration kEarlyRefusal = 600ms;
+constexpr size_t kFewWebSockets = 8;
+
+}  // namespace
+
+Exchange::Exchange(Context& context, std::shared_ptr<Service>& service, Fiber& fiber,
+                   IncomingRequest& request, Reply& reply, Sender sender, History history)
+    : context_(context),
+      newest_service_(service),
+      service_(service),
+      fiber_(fiber),
+      sender_(std::move(sender)),
+      history_(history),
+      request_(request),
+      reply_(reply) {
+  if (history.owes_move) reply_.move_on();
+}
+
+Task<Next> Exchange::run() {
+  const Next next = co_await serve();
+  if (is_counted_) count();
+  if (context_.access_log.is_on()) {
+    const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut ||
+                                    next == Ending::broken || (next == Ending::stalled && !refusal_));
+    context_.access_log.add({service_->name, sender_.address, request_.head().method, request_.head().target,
+                             reply_.status(), broke_off ? to_string(*next) : outcome_, reply_.sent_bytes(),
+                             Clock::now() - request_.began()});
+  }
+  co_return next;
+}
+
+Exchange::Phase Exchange::phase() {
+  if (reply_.status() == 0) return request_.is_whole() ? Phase::waiting : Phase::reading;
+  return reply_.is_open_ended() ? Phase::streaming : Phase::answering;
+}
+
+void Exchange::count() {
+  ServiceCounts& counts = context_.counters.service(service_->name);
+  const int status = reply_.status();
+  if (refusal_ && status != 502 && status != 504)
+    return counts.add(from_bot_ ? Served::bot : Served::refused);
+  if (status == 0) return counts.add(Served::failed, Clock::now() - request_.began());
+  counts.add(status < 500 ? Served::answered : Served::failed, reply_.began() - request_.began());
+}
+
+Task<Next> Exchange::serve() {
+  ticket_ = request_.take_early_ticket();
+  if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
+  if (has_bad_key_) co_return co_await refuse({Refusal::bad_key});
+  is_counted_ = !is_guest();
+  if (auto answer = is_guest() ? std::nullopt : count_hop(request_.head())) {
+    outcome_ = "last_hop";
+    co_return co_await reply_.send_whole(std::move(*answer));
+  }
+  // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
+  waited_in_vain_ = history_.waited_behind;
+  if (waited_in_vain_) co_return co_await refuse({waited_in_vain_});
+  held_back_ = history_.follows_refusal && !request_.are_earlier_answers_delivered();
+  if (held_back_) {
+    if (const auto trouble = co_await await_acknowledgement()) co_return co_await refuse(*trouble);
+  }
+  if (service_ != newest_service_) {
+    service_ = newest_service_;
+    if (const auto trouble = check_host()) co_return co_await refuse(*trouble);
+  }
+  asked_ = Clock::now();
+  ask();
+  co_return co_await obey_verdict();
+}
+
+Task<Next> Exchange::obey_verdict() {
+  // No deadline: every request gets a verdict.
+  while (ticket_->verdict() == nullptr) {
+    if (keyed_ && !history_.follows_refusal) request_.look_ahead(key_, *service_, sender_);
+    co_await fiber_.wait(Fiber::kNever);
+  }
+  Verdict& verdict = *ticket_->verdict();
+  if (verdict.move_on) reply_.move_on();
+  from_bot_ = verdict.from_bot;
+  if (verdict.kind == Verdict::Kind::forward) co_return co_await forward();
+  if (verdict.kind == Verdict::Kind::replay) co_return co_await answer_repeat(verdict.stored_answer);
+  if (verdict.kind == Verdict::Kind::detour) co_return co_await take_detour(std::move(*verdict.detour));
+  co_return co_await refuse_after_wait({verdict.refusal});
+}
+
+Task<std::optional<Trouble>> Exchange::read_request() {
+  if (const auto trouble = co_await request_.read_head()) co_return trouble;
+  if (newest_service_->virtual_hosts != nullptr && !sender_.uses_tls && !is_guest()) {
+    VirtualHosts::Slot* named = newest_service_->virtual_hosts->find(authority_of(request_.head()));
+    if (named != nullptr && !(*named)->tls) newest_service_ = *named;
+  }
+  service_ = newest_service_;
+  has_bad_key_ = service_->keys.has_bad_key(request_.head());
+  if (is_guest()) {
+    request_.head().remove("Transfer-Encoding");
+    request_.head().fields.push_back({"Via", "1.1 seawall"});
+  } else if (const auto refusal = prepare_request(request_.head(), sender_)) {
+    co_return Trouble{refusal};
+  }
+  if (const auto trouble = check_host()) co_return trouble;
+  co_return co_await request_.read_start_of_body();
+}
+
+// While nodes differ in their description, a guest's home may give its Host to another service.
+std::optional<Trouble> Exchange::check_host() {
+  if (service_->is_named_by(request_.head())) return std::nullopt;
+  return Trouble{is_guest() ? Refusal::no_application : Refusal::misdirected};
+}
+
+// If the refusal is lost with its connection, the client will take the request before this one to have
+// run. Acknowledgements raise no event, so this looks again at every sweep.
+Task<std::optional<Trouble>> Exchange::await_acknowledgement() {
+  const Instant deadline = Clock::now() + kClientPatience;
+  while (!request_.are_earlier_answers_delivered()) {
+    if (request_.is_abandoned()) co_return Trouble{std::nullopt, Ending::broken};
+    if (Clock::now() >= deadline) co_return Trouble{std::nullopt, Ending::stalled};
+    co_await fiber_.wait(Clock::now());
+  }
+  co_return std::nullopt;
+}
+
+void Exchange::ask(Duration waited, bool found_no_application) {
+  Query query{.service = service_->name,
+              .client = sender_.address,
+              .route = request_.route(),
+              .is_first = history_.is_first,
+              .certified = sender_.certificate.has_value(),
+              .eager = history_.eager,
+              .follows_refusal = history_.follows_shortage,
+              .long_body = request_.is_long(),
+              .may_last = request_.head().method == "GET",
+              .found_no_application = found_no_application,
+              .refused_by = refused_by_,
+              .waited = waited,
+              .behind_since = context_.poller.behind_since(),
+              .passage = history_.passage};
+  keyed_ = service_->keys.has_key(request_.head());
+  if (keyed_) {
+    query.keyed = service_->keys.describe(request_.head(), sender_, request_.start_digest());
+    key_ = query.keyed->key;
+  }
+  if (!ticket_) ticket_ = context_.admitter.new_ticket();
+  ticket_->ask(std::move(query), fiber_);
+}
+
+Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
+  if (const auto trouble =
+          co_await replay(context_, service_->hider, sender_, fiber_, request_, reply_, stored_bytes))
+    co_return co_await refuse(*trouble);
+  outcome_ = "replayed";
+  co_return reply_.next();
+}
+
+Task<Next> Exchange::forward() {
+  // Each holds a connection to the application for as long as it likes, and requests need those too.
+  const bool is_websocket = asks_for_websocket(request_.head());
+  const IpAddress source = source_of(sender_.address);
+  const size_t of_source = is_websocket ? ++context_.websockets[source] : 0;
+  const absl::Cleanup uncount = [&] {
+    if (is_websocket && --context_.websockets[source] == 0) context_.websockets.erase(source);
+  };
+  if (is_websocket &&
+      (of_source > kFewWebSockets ? service_->pool.is_half_used() : service_->pool.is_mostly_used()))
+    co_return co_await refuse({Refusal::gateway_busy});
+  std::optional<Pool::Lease> lease;
+  const Duration spent_at_home = is_guest() ? history_.passage->spent_ms() * 1ms : 0ms;
+  co_await service_->pool.take(fiber_, lease, asked_ + kTimeToConnect - spent_at_home);
+  if (!lease) co_return co_await ask_again(true);
+  if (request_.is_abandoned()) co_return Ending::broken;
+  ticket_->mark_sent(lease->application());
+  std::optional<Trouble> trouble;
+  bool is_delivered = false;
+  {
+    Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
+    relay_ = &relay;
+    trouble = co_await relay.run(*this);
+    relay_ = nullptr;
+    if (trouble && ticket_ && relay.upload_was_cut()) ticket_->leave_key_unused(status_);
+    is_delivered = trouble && relay.delivered_request();
+  }
+  if (trouble && ticket_ && !ticket_->is_known_read()) {
+    status_ != 0 ? ticket_->report_received() : abandon(std::move(*lease), is_delivered);
+  }
+  lease.reset();
+  if (trouble) co_return co_await refuse(*trouble);
+  co_return reply_.next();
+}
+
+Task<Next> Exchange::ask_again(bool found_no_application) {
+  ticket_.reset();
+  ask(Clock::now() - asked_, found_no_application);
+  return obey_verdict();
+}
+
+// What has not arrived whole never must, so its connection is reset.
+void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
+  Stream& stream = lease.stream();
+  if (stream.was_ended_by_peer()) return ticket_->report_received();
+  if (!is_delivered) return;
+  ticket_->report_silence(stream.own_end());
+  struct Kept {
+    std::shared_ptr<Service> service;  // whose pool the lease needs
+    Pool::Lease lease;
+  };
+  context_.abandoned.watch(stream,
+                           [kept = std::make_shared<Kept>(service_, std::move(lease)),
+                            report = ticket_->report_watched()](bool is_settled) { report(is_settled); });
+}
+
+Task<Next> Exchange::take_detour(Verdict::Detour route) {
+  if (request_.is_abandoned()) co_return Ending::broken;
+  outcome_ = "detoured";
+  std::optional<Trouble> trouble;
+  bool host_was_heard = true;
+  {
+    Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
+    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this));
+    host_was_heard = detour.host_was_heard();
+  }
+  if (!trouble) co_return reply_.next();
+  // Most likely that host was dead already. If it was not, the key lets only one of the two run.
+  if (trouble->refusal == Refusal::outcome_unknown && !host_was_heard && keyed_ && !request_.is_long() &&
+      !is_guest() && !std::exchange(is_in_doubt_, true)) {
+    make_last();
+    asked_ = Clock::now();
+    co_return co_await ask_again(false);
+  }
+  const bool lacked_room = trouble->refusal == Refusal::over_cap ||
+                           trouble->refusal == Refusal::gateway_busy ||
+                           trouble->refusal == Refusal::no_application;
+  if (lacked_room && !refused_by_ && !request_.is_long() && !is_guest() &&
+      Clock::now() - asked_ < kEarlyRefusal) {
+    refused_by_ = route.host;
+    co_return co_await ask_again(false);
+  }
+  if (trouble->refusal == Refusal::no_application) reply_.move_on();  // so that the retry starts elsewhere
+  co_return co_await refuse_after_wait(*trouble);
+}
+
+bool Exchange::on_head(const Head& head, bool ends_at_once) {
+  outcome_ = "answered";
+  status_ = head.status;
+  if (keyed_ && service_->keys.declines(head)) {
+    keyed_ = false;
+    leaves_trace_ = ledger::sends_elsewhere(status_);
+    ticket_->leave_key_unused(status_);
+  }
+  if (!ends_at_once) ticket_->report_received();
+  return keyed_ || leaves_trace_;
+}
+
+// To decline leaves the key unused, and so free for the silent host.
+bool Exchange::withholds(const Head& head) const {
+  return is_in_doubt_ && service_->keys.declines(head);
+}
+
+// Only the answer to a whole request is the answer to its retry. That is free to run if the client broke the
+// request off, or the application rejected it. Otherwise nobody knows what it did with the part that it had.
+// A redirect is stored all the same, or its follower would take the key, and a retry be told to use a new
+// one.
+void Exchange::on_answer(const Answer* copy) {
+  if (leaves_trace_)
+    return ticket_->report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
+  if (!keyed_) return ticket_->report_answered(status_, std::nullopt);
+  if (relay_->answers_whole_request() || (copy != nullptr && onward_of(request_.head(), copy->head)))
+    return ticket_->report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
+  const bool rejects = status_ / 100 == 4 || ledger::is_redirect(status_);
+  if (!rejects && !relay_->upload_was_cut()) return ticket_.reset();
+  ticket_->leave_key_unused(status_);
+  ticket_->report_answered(status_, std::nullopt);
+}
+
+bool Exchange::was_refused_for_room() const {
+  return refusal_ == Refusal::over_cap || refusal_ == Refusal::slow_down ||
+         refusal_ == Refusal::gateway_busy || refusal_ == Refusal::no_application;
+}
+
+Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
+  const bool for_shortage =
+      trouble.refusal == Refusal::over_cap || trouble.refusal == Refusal::ledger_unavailable;
+  if (for_shortage && (held_back_ || Clock::now() - asked_ >= kLongWait)) waited_in_vain_ = trouble.refusal;
+  return refuse(trouble);
+}
+
+Task<Next> Exchange::refuse(Trouble trouble) {
+  ticket_.reset();
+  if (!trouble.refusal) co_return trouble.ending;
+  if (is_in_doubt_) trouble.refusal = Refusal::outcome_unknown;
+  refusal_ = trouble.refusal;
+  outcome_ = to_string(*trouble.refusal);
+  if (!is_guest()) ++context_.counters.refusals(*trouble.refusal);
+  co_return co_await reply_.refuse(*trouble.refusal, trouble.ending);
+}
+
+}  // namespace seawall::proxy

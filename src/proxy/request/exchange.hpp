@@ -1,0 +1,108 @@
+// One request and its answer: read it, ask for its admission, then refuse it, replay it, or pass it on
+// to an application or another origin. It knows nothing of how the client frames them.
+#pragma once
+
+#include "proxy/http/request.hpp"
+#include "proxy/request/relay.hpp"
+
+namespace seawall::proxy {
+
+class Exchange final : Relay::Policy {
+ public:
+  /// What the connection's past says about this request.
+  struct History {
+    bool is_first = false;
+    bool eager = false;  ///< It came the moment that the client had the last answer.
+    /// It has already waited, behind a request that waited in vain and got this.
+    std::optional<Refusal> waited_behind;
+    bool follows_refusal = false;
+    bool owes_move = false;
+    bool follows_shortage = false;  ///< That refusal was for lack of room, and told its client to wait.
+    /// For a guest, which its home has prepared and will answer if it is refused.
+    const detour::wire::Passage* passage = nullptr;
+  };
+
+  enum class Phase : std::uint8_t {
+    reading,
+    waiting,    ///< For the verdict or the application, with the request whole.
+    answering,  ///< With a known length.
+    streaming,
+  };
+
+  /// `service` is where the newest version is kept. A request gets the one that holds when it has been read.
+  /// Without TLS, its Host may put another service there.
+  Exchange(Context& context, std::shared_ptr<Service>& service, Fiber& fiber, IncomingRequest& request,
+           Reply& reply, Sender sender, History history);
+
+  Task<Next> run();
+  [[nodiscard]] Phase phase();
+  /// The connection ends after this answer.
+  void make_last() { reply_.end_with(reply_.next().value_or(Ending::finished)); }
+  [[nodiscard]] bool waits_for_reader() const { return reply_.is_blocked(); }
+  /// Whether a drain should wait for it. An event stream always has bytes on their way, and never ends.
+  [[nodiscard]] bool holds_drain() {
+    return phase() != Phase::streaming || !reply_.is_endless() || waits_for_reader();
+  }
+  [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
+  /// As against an answer that says what is wrong with the request or its key.
+  [[nodiscard]] bool was_refused_for_room() const;
+  /// Whether a refusal would have closed the connection, but for the requests behind it.
+  [[nodiscard]] bool owes_move() const { return refusal_ && reply_.moves_on(); }
+  /// The 503, if this request had to wait for it.
+  [[nodiscard]] std::optional<Refusal> waited_in_vain() const { return waited_in_vain_; }
+
+ private:
+  [[nodiscard]] bool is_guest() const { return history_.passage != nullptr; }
+
+  Task<Next> serve();
+  void count();
+  Task<std::optional<Trouble>> read_request();
+  std::optional<Trouble> check_host();
+  Task<std::optional<Trouble>> await_acknowledgement();
+  void ask(Duration waited = {}, bool found_no_application = false);
+  Task<Next> obey_verdict();
+  Task<Next> answer_repeat(const std::string& stored_bytes);
+  Task<Next> forward();
+  Task<Next> take_detour(Verdict::Detour route);
+  Task<Next> ask_again(bool found_no_application);
+  void abandon(Pool::Lease lease, bool is_delivered);
+  void on_uploaded() override {
+    if (ticket_) ticket_->report_uploaded();
+  }
+  void on_silence(const std::optional<Endpoint>& own_end) override { ticket_->report_silence(own_end); }
+  void on_continue() override { ticket_->report_continued(); }
+  bool on_head(const Head& head, bool ends_at_once) override;
+  [[nodiscard]] bool withholds(const Head& head) const override;
+  void on_answer(const Answer* copy) override;
+  /// For a refusal that came after the question.
+  Task<Next> refuse_after_wait(Trouble trouble);
+  Task<Next> refuse(Trouble trouble);
+
+  Context& context_;
+  std::shared_ptr<Service>& newest_service_;
+  std::shared_ptr<Service> service_;
+  Fiber& fiber_;
+  Sender sender_;
+  History history_;
+  IncomingRequest& request_;
+  std::unique_ptr<Ticket> ticket_;  // null once the request has been given up
+  Reply& reply_;
+  Instant asked_;
+  bool held_back_ = false;
+  std::optional<std::uint64_t> refused_by_;  // the host of its first detour
+  bool has_bad_key_ = false;
+  bool is_in_doubt_ = false;   // a silent host may yet run it, so no refusal can say that it will not run
+  bool keyed_ = false;         // until the application declines
+  bool leaves_trace_ = false;  // its answer is a redirect that declines
+  std::string key_;
+  Relay* relay_ = nullptr;  // while it runs
+  int status_ = 0;          // of the application's answer
+  std::optional<Refusal> refusal_;
+  bool is_counted_ = false;  // it is a valid request of this gateway's own client
+  bool from_bot_ = false;
+  std::optional<Refusal> waited_in_vain_;
+
+  std::string_view outcome_;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,89 @@
+#include "proxy/request/incoming_request.hpp"
+
+#include "proxy/http/forwarding.hpp"
+#include "proxy/http/route.hpp"
+
+namespace seawall::proxy {
+
+std::optional<Trouble> IncomingRequest::take_input() {
+  const size_t hashed = tail().size();
+  const std::optional<Trouble> trouble = decode();
+  if (is_long()) tail_hasher_->add(std::string_view(tail()).substr(hashed));
+  if (is_whole()) std::erase_if(trailers(), describes_client);
+  if (is_whole() && !trailers().empty()) {
+    std::string text;
+    write_body(text, {}, {Framing::Kind::chunked}, true, trailers());
+    trailers_digest_ = digest_of(text);
+  }
+  return trouble;
+}
+
+std::optional<Trouble> IncomingRequest::after_read(Io result, size_t bytes) {
+  if (result == Io::blocked) return Trouble{Refusal::too_slow, Ending::stalled};
+  if (result == Io::closed) return Trouble{Refusal::malformed, Ending::client_closed};
+  if (result == Io::failed) return Trouble{std::nullopt, Ending::broken};
+  if (!arrival_.on_read(Clock::now(), bytes)) return Trouble{Refusal::too_slow, Ending::trickling};
+  return take_input();
+}
+
+Task<std::optional<Trouble>> IncomingRequest::read_more(Instant give_up) {
+  const Instant deadline = std::min(arrival_.deadline(), give_up);
+  if (stream().must_give_way()) co_await fiber_.wait(Fiber::kNever);
+  size_t bytes = 0;
+  Io result = try_read(bytes);
+  while (result == Io::blocked && co_await fiber_.wait(deadline)) result = try_read(bytes);
+  co_return after_read(result, bytes);
+}
+
+Task<std::optional<Trouble>> IncomingRequest::read_start_of_body() {
+  route_ = route_of(head());
+  if (!sockets_.admit(stream(), source_of(address_), route_)) co_return Trouble{Refusal::gateway_busy};
+  if (!is_whole() && !co_await invite_body()) co_return Trouble{std::nullopt, Ending::broken};
+  while (!is_whole() && tail().size() <= kHeldBodyBytes) {
+    if (!held_.grow_to(tail().size())) co_return Trouble{Refusal::gateway_busy};
+    if (const auto trouble = co_await read_more()) co_return trouble;
+  }
+  start_of_body_ = std::exchange(tail(), {});
+  if (start_of_body_.size() > kHeldBodyBytes) {
+    tail() = start_of_body_.substr(kHeldBodyBytes);
+    start_of_body_.resize(kHeldBodyBytes);
+    tail_hasher_.emplace().add(tail());
+  }
+  co_return std::nullopt;
+}
+
+std::optional<Trouble> IncomingRequest::read_tail(bool& blocked) {
+  size_t bytes = 0;
+  const Io result = try_read(bytes);
+  blocked = result == Io::blocked;
+  return blocked ? std::nullopt : after_read(result, bytes);
+}
+
+Task<std::optional<Trouble>> IncomingRequest::skip_tail(Instant give_up) {
+  restart_clock();
+  while (!is_whole()) {
+    if (is_malformed() || Clock::now() >= give_up) co_return Trouble{};
+    tail().clear();
+    if (const auto trouble = co_await read_more(give_up)) co_return trouble;
+  }
+  co_return std::nullopt;
+}
+
+void IncomingRequest::hash_tail_up_to(std::uint64_t bytes) {
+  if (is_long()) tail_hasher_.emplace(bytes).add(tail());
+}
+
+std::string IncomingRequest::start_digest() const {
+  return digest_of(start_of_body_) + (is_long() ? "+" : trailers_digest_);
+}
+
+std::optional<TailDigest> IncomingRequest::tail_digest() {
+  if (!tail_hasher_) return std::nullopt;
+  tail_hasher_->add(trailers_digest_);
+  if (is_whole()) return tail_hasher_->finish(tail_hasher_->bytes());
+  const Framing stated = framing();
+  const bool has_length = stated.kind == Framing::Kind::length;
+  return tail_hasher_->finish(has_length ? std::optional(stated.length - kHeldBodyBytes) : std::nullopt);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,107 @@
+// A request as it arrives from the client. Each protocol toward clients has its own framing behind this.
+//
+// The head and the first 256 KiB of the body are read before anything is asked of the cap or the application,
+// so a slow client ties up neither. The rest of a longer body is passed on as it comes.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "proxy/http/request.hpp"
+#include "proxy/keys/digests.hpp"
+#include "proxy/request/arrival.hpp"
+#include "proxy/worker/context.hpp"
+
+namespace seawall::proxy {
+
+constexpr size_t kHeldBodyBytes = size_t{256} << 10;
+
+/// Why a request cannot go on: what to answer, if anything, and how the connection ends.
+struct Trouble {
+  std::optional<Refusal> refusal;
+  Ending ending = Ending::finished;
+};
+
+class IncomingRequest {
+ public:
+  virtual Task<std::optional<Trouble>> read_head() = 0;
+  /// Reads until the body is whole, or longer than kHeldBodyBytes.
+  Task<std::optional<Trouble>> read_start_of_body();
+  /// Parses more of a long body into tail(), if any has arrived. `blocked` says that none has.
+  std::optional<Trouble> read_tail(bool& blocked);
+  /// Reads the rest of a long body for its digest alone.
+  Task<std::optional<Trouble>> skip_tail(Instant give_up = Instant::max());
+  /// To compare it with a stored digest. Call it before any of the tail has been taken.
+  void hash_tail_up_to(std::uint64_t bytes);
+  /// Time that the gateway or the application took is not the client's fault.
+  void restart_clock() { arrival_ = Arrival(Clock::now()); }
+  [[nodiscard]] Instant deadline() const { return arrival_.deadline(); }
+
+  [[nodiscard]] Instant began() const { return began_; }
+  [[nodiscard]] const IpAddress& address() const { return address_; }
+  /// The connection that it comes on.
+  virtual Stream& stream() = 0;
+
+  virtual Head& head() = 0;
+  /// `chunked` stands for any body whose length was not stated.
+  [[nodiscard]] virtual Framing framing() const = 0;
+  [[nodiscard]] const std::string& start_of_body() const { return start_of_body_; }
+  /// What has been read beyond the start. The caller empties it.
+  virtual std::string& tail() = 0;
+  /// Once it is whole.
+  virtual std::vector<Field>& trailers() = 0;
+  [[nodiscard]] virtual bool is_whole() const = 0;
+  [[nodiscard]] bool is_long() const { return tail_hasher_.has_value(); }
+
+  /// The two digests depend on the body and trailers alone, not on framing or on how they were cut into
+  /// reads.
+  [[nodiscard]] std::string start_digest() const;
+  /// Call once. It covers what has been read. Nothing unless the body is long.
+  std::optional<TailDigest> tail_digest();
+  /// From read_start_of_body() on. See route_of().
+  [[nodiscard]] std::uint64_t route() const { return route_; }
+
+  /// Whether the client has reset it, so that no answer can reach it.
+  [[nodiscard]] virtual bool is_abandoned() const = 0;
+
+  /// The last three are for a protocol whose requests queue behind each other.
+  [[nodiscard]] virtual bool are_earlier_answers_delivered() const { return true; }
+  /// Called while this request waits for the claim on `key`, to have the keys behind it claimed too.
+  virtual void look_ahead(std::string_view /*key*/, const Service& /*service*/, const Sender& /*sender*/) {}
+  /// The ticket with this request's claim, if one before it looked ahead. Called once, before anything is
+  /// read.
+  virtual std::unique_ptr<Ticket> take_early_ticket() { return nullptr; }
+
+ protected:
+  IncomingRequest(Context& context, Fiber& fiber, const IpAddress& address)
+      : sockets_(context.sockets), fiber_(fiber), address_(address), held_(context, address) {}
+  ~IncomingRequest() = default;
+
+  /// Tells a client that waits for it to send the body. False if it is gone.
+  virtual Task<bool> invite_body() = 0;
+  /// Fetches more without waiting, and says how many bytes came.
+  virtual Io try_read(size_t& bytes) = 0;
+  /// Moves what was fetched into head(), tail() and trailers().
+  virtual std::optional<Trouble> decode() = 0;
+  [[nodiscard]] virtual bool is_malformed() const = 0;
+
+  /// Decodes, and hashes what that gave.
+  std::optional<Trouble> take_input();
+  Task<std::optional<Trouble>> read_more(Instant give_up = Instant::max());
+
+ private:
+  std::optional<Trouble> after_read(Io result, size_t bytes);
+
+  SocketMemory& sockets_;
+  Fiber& fiber_;
+  IpAddress address_;
+  Instant began_ = Clock::now();
+  Arrival arrival_{began_};
+  HeldBytes held_;
+  std::uint64_t route_ = 0;
+  std::string start_of_body_;
+  std::optional<TailHasher> tail_hasher_;
+  std::string trailers_digest_;  // empty if there are none
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,107 @@
+// Moves one request to an application and its answer to the client, with the origins' addresses hidden. It
+// decides nothing about keys or the cap: it tells the request's policy what happened.
+#pragma once
+
+#include "proxy/hiding/body_masker.hpp"
+#include "proxy/hiding/range.hpp"
+#include "proxy/http/request.hpp"
+#include "proxy/request/reply.hpp"
+#include "proxy/upstream/call.hpp"
+#include "proxy/worker/decoder_memory.hpp"
+
+namespace seawall::proxy {
+
+class Relay {
+ public:
+  class Policy {
+   public:
+    /// The end of a long body has been sent.
+    virtual void on_uploaded() = 0;
+    /// The application has said nothing for a while. `own_end` is the connection's, if all of the request has
+    /// arrived.
+    virtual void on_silence(const std::optional<Endpoint>& own_end) = 0;
+    /// It has sent an interim answer, with all of the request at hand.
+    virtual void on_continue() = 0;
+    /// The application's final head has come. Returns whether to keep a copy of the answer.
+    /// With `ends_at_once`, on_answer() follows without a wait.
+    virtual bool on_head(const Head& head, bool ends_at_once) = 0;
+    /// Whether the client must get outcome_unknown in place of the answer with that head.
+    [[nodiscard]] virtual bool withholds(const Head& head) const = 0;
+    /// The answer is whole, or has outgrown the copy, and the client has yet to get its end. `copy` is what
+    /// the client gets, if one was wanted and it fits the ledger. Not called for an answer that is cut.
+    /// After an early acceptance this waits for the upload. See answers_whole_request().
+    virtual void on_answer(const Answer* copy) = 0;
+
+   protected:
+    ~Policy() = default;
+  };
+
+  /// The lease holds a connection, and must outlive this.
+  Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease& lease, const Sender& sender,
+        IncomingRequest& request, Reply& reply);
+  Relay(const Relay&) = delete;
+  Relay& operator=(const Relay&) = delete;
+  ~Relay();
+
+  /// Nothing if the client has the whole answer. A trouble has a refusal only if none of it was sent.
+  Task<std::optional<Trouble>> run(Policy& policy);
+  /// Whether all of the request has arrived at the application's host.
+  bool delivered_request() { return call_.is_delivered(); }
+  /// Whether the answer is what the whole request got, though the application may have left a body unread
+  /// that was all here. One that came before any of the request had arrived was about the idle connection.
+  bool answers_whole_request() {
+    return call_.is_delivered() || (!request_.is_long() && call_.has_begun_to_arrive());
+  }
+  /// Whether the client broke its request off, or let it stall, before the answer was whole.
+  [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
+
+ private:
+  enum class Flow : std::uint8_t { goes_on, paused, whole, cut };
+
+  /// Passes interim answers on.
+  Task<std::optional<Trouble>> read_final_head();
+  /// Reads on until the body's length is known, or no more may be held. False if the body was cut.
+  Task<bool> read_for_length();
+  Head take_head();
+  void mask_fields(std::vector<Field>& fields);
+  Instant hold_until();
+  bool may_hold_more(Instant began);
+  /// One step of the body through the masker, after a read if it needs one. `paused` once it is past `until`.
+  Task<Flow> advance(Instant until);
+  void describe_changes(Head& head) const;
+  Task<> relay_whole();
+  Task<std::optional<Trouble>> relay_in_parts();
+  Task<std::optional<Trouble>> relay_websocket();
+  /// Only the first call counts.
+  void report(const Answer& answer);
+
+  [[nodiscard]] bool has_changed() const {
+    return field_masker_.has_changed() || (body_ && body_->has_changed());
+  }
+  /// An application that has accepted a request early may still want the rest of it.
+  bool reads_on(int status) { return status < 300 && call_.is_delivering(); }
+
+  Context& context_;
+  const Service& service_;
+  Fiber& fiber_;
+  Pool::Lease& lease_;
+  IncomingRequest& request_;
+  Reply& reply_;
+  Viewer viewer_;
+  TextMasker field_masker_;
+  Range range_;
+  Call call_;
+  HeldBytes held_;
+  DecoderMemory window_;
+  bool has_given_back_ = false;  // the lease's connection
+
+  Policy* policy_ = nullptr;  // until it has heard of the answer's end
+  Instant began_ = Clock::now();
+  bool keeps_copy_ = false;
+  Head head_;
+  bool is_live_ = false;
+  std::optional<BodyMasker> body_;
+  BodyMasker::Step step_ = BodyMasker::Step::went_on;
+};
+
+}  // namespace seawall::proxy

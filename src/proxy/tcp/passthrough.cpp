@@ -1,0 +1,163 @@
+#include "proxy/tcp/passthrough.hpp"
+
+#include <absl/hash/hash.h>
+
+#include "proxy/tcp/proxy_header.hpp"
+#include "proxy/tcp/pump.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+/// For what an end sent before its reset, which often says why, to reach the other.
+constexpr Duration kLastWords = 2s;
+/// A drain that is closing takes this for a gap between messages.
+constexpr Duration kLull = 5s;
+
+/// `in` is the pump from that end, and `out` the one towards it. A pump that is held up does not look at its
+/// sender, so the end is asked too, unless it may have closed in answer to our close.
+bool has_failed(const Stream& end, const Pump& in, const Pump& out) {
+  return in.state() == Pump::State::sender_failed || out.state() == Pump::State::receiver_failed ||
+         (out.state() != Pump::State::finished && end.was_reset());
+}
+
+}  // namespace
+
+Passthrough::Passthrough(Context& context, std::shared_ptr<Service> service, const Endpoint& client,
+                         bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat,
+                         std::vector<Seat*>& ended)
+    : ClientConnection(std::move(service), client.address, seat),
+      context_(context),
+      client_port_(client.port),
+      is_exempt_(is_exempt),
+      predates_drain_(!context.conditions.draining()),
+      route_(absl::HashOf(service_->name)),
+      client_(std::move(transport), nullptr),
+      task_(run(ended)) {
+  client_.attach(&fiber_);
+  client_.reset_on_close(true);
+  task_.start();
+}
+
+void Passthrough::review(Instant now) {
+  if (!has_lapsed_) return;
+  cut_at_ = std::min(cut_at_, now + kGrace);
+  seat_.review_at = now < cut_at_ ? cut_at_ : Fiber::kNever;
+  if (now < cut_at_) return;
+  client_.abort();
+  fiber_.wake();
+}
+
+// Like an endless answer, it may always have bytes on their way.
+bool Passthrough::holds_drain() {
+  return is_held_up_ && (predates_drain_ || context_.conditions.closing());
+}
+
+Task<> Passthrough::run(std::vector<Seat*>& ended) {
+  const Ending ending = co_await serve();
+  ++context_.counters.endings(ending);
+  if (context_.access_log.is_on()) {
+    context_.access_log.add({.service = service_->name,
+                             .client = client_address_,
+                             .method = "TCP",
+                             .outcome = refusal_ ? to_string(*refusal_) : to_string(ending),
+                             .sent_bytes = sent_bytes_,
+                             .took = Clock::now() - began_});
+  }
+  if (ending == Ending::finished) co_await deliver_rest();
+  context_.sockets.forget(client_);
+  ended.push_back(&seat_);
+}
+
+Task<Ending> Passthrough::serve() {
+  if (!context_.sockets.admit(client_, source_of(client_address_), route_))
+    co_return refuse(Refusal::gateway_busy, Served::refused);
+  const std::unique_ptr<Ticket> ticket = context_.admitter.new_ticket();
+  ticket->ask({.service = service_->name,
+               .client = client_address_,
+               .route = route_,
+               .is_first = true,
+               .is_passthrough = true,
+               .behind_since = context_.poller.behind_since()},
+              fiber_);
+  while (ticket->verdict() == nullptr) co_await fiber_.wait(Fiber::kNever);
+  if (const Verdict& verdict = *ticket->verdict(); verdict.kind != Verdict::Kind::forward)
+    co_return refuse(verdict.refusal, verdict.from_bot ? Served::bot : Served::refused);
+  if (client_.was_reset() || has_lapsed_) co_return Ending::broken;
+
+  const std::shared_ptr<Service> service = service_;  // its pool must outlive a reload
+  std::optional<Pool::Lease> lease;
+  co_await service->pool.take(fiber_, lease, Clock::now() + kTimeToConnect);
+  if (!lease) co_return refuse(Refusal::no_application, Served::refused);
+  context_.counters.service(service_->name).add(Served::answered, Clock::now() - began_);
+  ticket->report_answered(0, std::nullopt);  // which spends its permit, and keeps its place in flight
+  Stream& application = lease->stream();
+  application.reset_on_close(true);
+  if (service_->passthrough->proxy_protocol())
+    client_.input.append(proxy_header({client_address_, client_port_}, service_->endpoint));
+  const Ending ending = co_await carry(application);
+  for (Stream* end : {&client_, &application}) end->reset_on_close(ending != Ending::finished);
+  context_.sockets.forget(application);
+  co_return ending;
+}
+
+// What lies in the socket is still this connection's, for a drain and for the count of its source.
+Task<> Passthrough::deliver_rest() {
+  is_held_up_ = client_.unacknowledged_bytes() > 1;  // the FIN counts as one
+  if (is_held_up_ && !co_await client_.await_delivery(from_seconds(service_->passthrough->idle_timeout_s())))
+    client_.reset_on_close(true);
+}
+
+Ending Passthrough::refuse(Refusal refusal, Served served) {
+  refusal_ = refusal;
+  ++context_.counters.refusals(refusal);
+  context_.counters.service(service_->name).add(served);
+  return Ending::refused;
+}
+
+void Passthrough::watch_buffers(Stream& application) {
+  using Peer = SocketMemory::Peer;
+  for (Stream* end : {&client_, &application}) {
+    context_.sockets.watch(*end, end == &client_ ? Peer::client : Peer::application,
+                           source_of(client_address_), route_);
+    context_.sockets.rest(*end);
+  }
+}
+
+Task<Ending> Passthrough::carry(Stream& application) {
+  const Duration idle_timeout = from_seconds(service_->passthrough->idle_timeout_s());
+  Pump up(client_, application);
+  Pump down(application, client_);
+  Instant last_moved = Clock::now();
+  std::optional<Instant> broke;
+  while (!banned_) {
+    const size_t received = up.run();
+    const size_t sent = down.run();
+    sent_bytes_ += sent;
+    context_.counters.passed_bytes() += received + sent;
+    const Instant now = Clock::now();
+    is_held_up_ = !client_.input.empty() || !application.input.empty();
+    if (!is_exempt_) watch_buffers(application);
+    if (received + sent > 0) last_moved = now;
+    if (up.state() == Pump::State::finished && down.state() == Pump::State::finished)
+      co_return Ending::finished;
+    if (now >= cut_at_) co_return Ending::broken;
+
+    const bool client_failed = has_failed(client_, up, down);
+    const bool application_failed = has_failed(application, down, up);
+    if (client_failed || application_failed) {
+      broke = broke.value_or(now);
+      const bool is_all_said = (client_failed || (down.has_caught_up() && client_.is_acknowledged())) &&
+                               (application_failed || (up.has_caught_up() && application.is_acknowledged()));
+      if (is_all_said || now - *broke >= kLastWords) co_return Ending::broken;
+      co_await fiber_.wait(now);  // acknowledgements raise no event
+      continue;
+    }
+    const Instant deadline =
+        last_moved + (context_.conditions.closing() ? std::min(kLull, idle_timeout) : idle_timeout);
+    if (now >= deadline) co_return Ending::idle;
+    co_await fiber_.wait(deadline);
+  }
+  co_return Ending::banned;
+}
+
+}  // namespace seawall::proxy

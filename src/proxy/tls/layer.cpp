@@ -1,0 +1,111 @@
+#include "proxy/tls/layer.hpp"
+
+#include <array>
+
+namespace seawall::proxy {
+namespace {
+
+constexpr size_t kBytesPerWrite = size_t{64} << 10;
+
+/// An idle connection must hold no buffer.
+void keep_only(std::string& buffer, std::string_view rest) {
+  if (rest.size() != buffer.size() || rest.data() != buffer.data()) std::string(rest).swap(buffer);
+}
+
+}  // namespace
+
+TlsLayer::TlsLayer(Transport& transport, TlsSession session, std::string_view received)
+    : transport_(transport),
+      handshake_(std::make_unique<Handshake>(std::move(session))),
+      partial_record_(received) {}
+
+Io TlsLayer::shake_hands(std::string& data) {
+  std::array<char, kReadBytes> buffer;
+  while (handshake_) {
+    const std::string received = std::exchange(partial_record_, {});
+    size_t count = 0;
+    const Io result = received.empty() ? transport_.read(buffer, count) : Io::done;
+    std::string_view bytes = received.empty() ? std::string_view(buffer.data(), count) : received;
+    const Handshake::Step step = handshake_->advance(bytes, unsent_);
+    if (step == Handshake::Step::done) {
+      records_.emplace(handshake_->terms(), handshake_->secrets());
+      client_ = handshake_->client();
+      server_name_ = handshake_->server_name();
+      handshake_.reset();
+      open_records(bytes, data);
+      if (!records_->terms().is_server || !records_->terms().is_tls13) break;
+      // All that is unsent is a session ticket, which goes with the first answer. Sent sooner and never
+      // acknowledged, it would close TCP's window on that answer.
+      if (data.empty()) transport_.acknowledge_now();  // since nothing else answers the client's Finished
+      return Io::done;
+    } else if (flush() == Io::failed || step == Handshake::Step::failed || result > Io::blocked) {
+      return Io::failed;
+    } else if (result == Io::blocked) {
+      return Io::blocked;
+    }
+  }
+  return flush();
+}
+
+void TlsLayer::open_records(std::string_view bytes, std::string& data) {
+  if (!partial_record_.empty()) bytes = partial_record_.append(bytes);
+  records_->receive(bytes, data, unsent_);
+  keep_only(partial_record_, bytes);
+}
+
+Io TlsLayer::receive(std::string& data) {
+  if (!records_) return Io::failed;
+  std::array<char, kReadBytes> buffer;
+  const size_t size_before = data.size();
+  while (records_->reading() == Records::Reading::open) {
+    size_t count = 0;
+    const Io result = transport_.read(buffer, count);
+    // A request carries its own length, so a client's bare FIN cannot cut one unnoticed. An answer may not.
+    if (result == Io::closed && (!records_->terms().is_server || !partial_record_.empty())) return Io::failed;
+    if (result != Io::done) return result;
+    const size_t unsent_before = unsent_.size();
+    open_records({buffer.data(), count}, data);
+    if (unsent_.size() > unsent_before) flush();
+    if (data.size() > size_before) return Io::done;
+  }
+  if (records_->reading() == Records::Reading::closed) return Io::closed;
+  finish_sending();
+  return Io::failed;
+}
+
+Io TlsLayer::flush() {
+  std::string_view rest = unsent_;
+  const Io result = transport_.write_all(rest);
+  keep_only(unsent_, rest);
+  return result;
+}
+
+Io TlsLayer::send(std::string_view& bytes) {
+  thread_local std::string scratch;
+  while (!bytes.empty()) {
+    std::string_view rest = unsent_;
+    if (unsent_data_ == 0) {
+      scratch = unsent_;
+      if (!records_ || !records_->send(bytes.substr(0, kBytesPerWrite), scratch)) return Io::failed;
+      unsent_data_ = std::min(bytes.size(), kBytesPerWrite);
+      rest = scratch;
+    }
+    const size_t size_before = rest.size();
+    const Io result = transport_.write_all(rest);
+    // The caller sees progress, but one byte stays with it until all has gone.
+    const size_t sent =
+        result == Io::done ? unsent_data_ : std::min(size_before - rest.size(), unsent_data_ - 1);
+    bytes.remove_prefix(sent);
+    unsent_data_ -= sent;
+    keep_only(unsent_, rest);
+    if (result != Io::done) return result;
+  }
+  return Io::done;
+}
+
+void TlsLayer::finish_sending() {
+  if (records_) records_->close(unsent_);
+  flush();
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,44 @@
+// TLS between a Stream and its Transport: first OpenSSL's handshake, and then our records.
+#pragma once
+
+#include "proxy/io/transport.hpp"
+#include "proxy/tls/handshake.hpp"
+
+namespace seawall::proxy {
+
+class TlsLayer {
+ public:
+  /// `received` is what has been read from the transport already.
+  TlsLayer(Transport& transport, TlsSession session, std::string_view received = {});
+
+  /// Goes as far as it can without waiting. Data that came right behind the handshake is appended to `data`.
+  Io shake_hands(std::string& data);
+  /// These are as Stream's, for after the handshake.
+  Io receive(std::string& data);
+  Io send(std::string_view& bytes);
+  void finish_sending();
+
+  /// See Records::is_worn().
+  [[nodiscard]] bool is_worn() const { return records_ && records_->is_worn(); }
+  /// Null unless the client has shown a certificate.
+  [[nodiscard]] const CertifiedClient* client() const { return client_.get(); }
+  [[nodiscard]] const std::string& server_name() const { return server_name_; }
+  [[nodiscard]] bool has_closing_alert() const {
+    return records_ && records_->reading() == Records::Reading::closed;
+  }
+
+ private:
+  void open_records(std::string_view bytes, std::string& data);
+  Io flush();
+
+  Transport& transport_;
+  std::unique_ptr<Handshake> handshake_;
+  std::optional<Records> records_;
+  std::unique_ptr<CertifiedClient> client_;
+  std::string server_name_;
+  std::string partial_record_;  // at first, what had been received already
+  std::string unsent_;
+  size_t unsent_data_ = 0;  // how much of what send() will be offered again is already sealed
+};
+
+}  // namespace seawall::proxy

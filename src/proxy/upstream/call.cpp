@@ -1,0 +1,255 @@
+#include "proxy/upstream/call.hpp"
+
+#include <charconv>
+
+#include "proxy/http/forwarding.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kNotableSilence = 250ms;
+/// An application that gives a request up after such a pause of its client is taken to do so for that reason.
+constexpr Duration kStall = 1s;
+/// A client that has only half-closed looks like one that has left, until it is sent something.
+constexpr Duration kPatienceAfterClose = 5s;
+/// A server may leave more of a body than this in its socket while it works on the start.
+constexpr size_t kOneRead = size_t{16} << 10;
+/// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
+constexpr size_t kMostBodyForReuse = size_t{64} << 10;
+
+/// Some servers write a body behind such a head all the same, and the next request would take it for its
+/// answer.
+bool may_have_stray_body(const Head& request, const Head& answer) {
+  if (request.method != "HEAD" && answer.status != 204 && answer.status != 304) return false;
+  const std::string* length = answer.find("Content-Length");
+  return length == nullptr || *length != "0" || answer.find("Transfer-Encoding") != nullptr;
+}
+
+/// A proxy passes the trial for the server behind it, so a pass does not outweigh these signs. A 402 or 422
+/// judges the body, and Python's http.server skips none.
+bool likely_left_body(const Head& request, const Head& answer, bool has_continued) {
+  const std::string* server = answer.find("Server");
+  if (server != nullptr && (server->starts_with("BaseHTTP/") || server->starts_with("SimpleHTTP/")))
+    return true;
+  const bool turns_away = answer.status >= 300 && answer.status != 402 && answer.status != 422;
+  return !has_continued && (turns_away || request.method == "DELETE" || request.method == "OPTIONS");
+}
+
+std::optional<Duration> announced_idle_timeout(const Head& head) {
+  const std::string* keep_alive = head.find("Keep-Alive");
+  if (keep_alive == nullptr) return std::nullopt;
+  constexpr std::string_view kKey = "timeout=";
+  for (const std::string_view item : list_items(*keep_alive)) {
+    std::uint16_t seconds = 0;
+    if (starts_ignoring_case(item, kKey) &&
+        std::from_chars(item.begin() + kKey.size(), item.end(), seconds).ec == std::errc()) {
+      return seconds * 1s;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request,
+           bool expects_continue)
+    : context_(context),
+      fiber_(fiber),
+      application_(application),
+      request_(request),
+      framing_(request.framing()),
+      expects_continue_(expects_continue),
+      answer_(Parser::for_answer(request.head().method, sender_of(application))) {
+  // A body that is already whole gets a plain length, which every application understands.
+  if (framing_.kind == Framing::Kind::chunked && !request.is_long() && request.trailers().empty())
+    framing_ = Framing::of_length(request.start_of_body().size());
+  outgoing_.reserve(kUsualHeadBytes + request.start_of_body().size());
+  std::vector<Field>& fields = request.head().fields;
+  if (expects_continue) fields.push_back({"Expect", "100-continue"});
+  write_head(outgoing_, request.head(), framing_);
+  if (expects_continue) fields.pop_back();
+  write_body(outgoing_, request.start_of_body(), framing_, false);
+  take_tail();
+  request_.restart_clock();
+}
+
+void Call::take_tail() {
+  write_body(outgoing_, request_.tail(), framing_, request_.is_whole(), request_.trailers());
+  request_.tail().clear();
+  unsent_ = outgoing_;
+}
+
+bool Call::upload() {
+  bool moved = false;
+  while (is_uploading_) {
+    const size_t before = unsent_.size();
+    const Io result = application_.try_send(unsent_);
+    moved |= unsent_.size() < before;
+    sent_bytes_ += before - unsent_.size();
+    if (result == Io::blocked) {
+      was_held_up_ = true;
+      break;
+    }
+    if (std::exchange(was_held_up_, false)) request_.restart_clock();
+    sent_whole_ = result == Io::done && request_.is_whole();
+    if (sent_whole_ && final_status_ != 0) choose_ending();
+    if (sent_whole_ && request_.is_long() && on_uploaded) on_uploaded();
+    is_uploading_ = result == Io::done && !sent_whole_;  // after a failure an answer may still be there
+    outgoing_.clear();
+    if (!is_uploading_ || request_.stream().must_give_way()) break;
+    bool blocked = false;
+    client_trouble_ = request_.read_tail(blocked);
+    if (client_trouble_) {
+      is_uploading_ = false;
+      upload_was_cut_ = !answer_.done();
+    }
+    if (blocked || client_trouble_) break;
+    take_tail();
+  }
+  if (moved && is_uploading_) last_sent_ = Clock::now();
+  return moved;
+}
+
+bool Call::is_delivered() {
+  is_delivered_ = is_delivered_ || (sent_whole_ && application_.is_acknowledged());
+  return is_delivered_;
+}
+
+void Call::on_application_gave_up() {
+  upload_was_cut_ |= awaits_client() && Clock::now() - last_sent_ >= kStall;
+}
+
+// A server that skipped the trial's body may still not skip chunks, a long body, one that it expects no GET
+// to have, or one for which it has not said 100. A body with a request line is never risked, since an
+// untried server at the same address would give the next client a success for it.
+bool Call::is_body_safe_to_leave() const {
+  const std::string& method = request_.head().method;
+  return framing_.kind == Framing::Kind::length && framing_.length <= kMostBodyForReuse && method != "GET" &&
+         method != "HEAD" && (has_continued_ || !expects_continue_) &&
+         request_.start_of_body().find("HTTP/") == std::string::npos;
+}
+
+void Call::on_final_head() {
+  const Head& head = answer_.head();
+  final_status_ = head.status;
+  is_live_ = is_live(head);
+  answered_ = Clock::now();
+  if (head.status >= 400) on_application_gave_up();
+  idle_timeout_ = announced_idle_timeout(head);
+  const bool had_body = framing_.kind == Framing::Kind::chunked || !request_.start_of_body().empty();
+  const bool may_keep = on_answer && on_answer(answered_, had_body);
+  const bool risks_body =
+      had_body && (!is_body_safe_to_leave() || likely_left_body(request_.head(), head, has_continued_));
+  // A server that fails, or refuses an upgrade, may close without saying so.
+  may_reuse_ = may_keep && head.status >= 200 && head.status < 500 && !asks_for_websocket(request_.head()) &&
+               !risks_body && !may_have_stray_body(request_.head(), head);
+  if (sent_whole_) choose_ending();
+}
+
+// An application that has accepted a request may still be reading it, which a reset would spoil. Otherwise
+// the reset stays, unless the application closes anyway: TIME_WAIT would hold the port for a minute. Once
+// ports run short, it also stays for any request that has arrived, which Linux lets be read after a reset.
+void Call::choose_ending() {
+  if (final_status_ < 300 && (final_status_ == 101 || !is_delivered()))
+    return application_.reset_on_close(false);
+  const bool may_read_on =
+      final_status_ == 202 || (final_status_ < 300 && request_.start_of_body().size() > kOneRead);
+  if (!may_read_on && (!is_delivered() || answer_.keeps_alive())) return;
+  const bool is_free = application_.pipe() != nullptr || (may_reuse_ && answer_.keeps_alive());
+  if (is_free || context_.spent_ports.spend(context_.conditions.workers(), Clock::now()))
+    application_.reset_on_close(false);
+}
+
+void Call::parse() {
+  application_.input.consume(answer_.feed(application_.input.view()));
+  if (answer_.failed() || answer_.state() == Parser::State::in_head) return;
+  if (final_status_ == 0) {
+    const int status = answer_.head().status;
+    if (status == 100) has_continued_ = true;
+    if (status >= 200 || status == 101) on_final_head();
+  }
+  if (on_reusable && may_reuse_ && answer_.done() && answer_.keeps_alive() && application_.input.empty() &&
+      is_delivered())
+    on_reusable(answered_, idle_timeout_);
+}
+
+Io Call::try_read() {
+  if (application_.must_give_way()) return Io::blocked;
+  const Io result = application_.try_receive();
+  if (result == Io::done && std::exchange(would_be_orphaned_, false)) application_.reset_on_close(true);
+  if (result == Io::done) parse();
+  if (result == Io::closed) answer_.feed_end();
+  if (answer_.failed()) return Io::failed;
+  return result == Io::closed ? Io::done : result;
+}
+
+Task<std::optional<Trouble>> Call::read_head() {
+  if (answer_.done()) {
+    answer_ = Parser::for_answer(request_.head().method, sender_of(application_));
+    if (application_.input.empty()) application_.acknowledge_now();
+    parse();
+    on_silence = nullptr;
+  }
+  const Instant silent_at = Clock::now() + kNotableSilence;
+  Instant deadline = Clock::now() + context_.application_timeout;
+  while (answer_.state() == Parser::State::in_head) {
+    if (upload()) deadline = Clock::now() + context_.application_timeout;
+    const Io result = try_read();
+    if (result == Io::failed) {
+      on_application_gave_up();
+      co_return Trouble{Refusal::outcome_unknown};
+    }
+    if (result == Io::done) continue;
+    if (client_trouble_) co_return client_trouble_;
+    if (on_silence && silent_at < deadline) {
+      if (co_await fiber_.wait(silent_at)) continue;
+      std::exchange(on_silence, nullptr)();
+      would_be_orphaned_ = is_delivered();  // see proxy/orphans.hpp
+      if (would_be_orphaned_) application_.reset_on_close(false);
+    } else if (!co_await fiber_.wait(awaits_client() ? request_.deadline() : deadline)) {
+      upload_was_cut_ = awaits_client();
+      co_return upload_was_cut_ ? Trouble{Refusal::too_slow, Ending::stalled}
+                                : Trouble{Refusal::application_timeout};
+    }
+  }
+  const int status = answer_.head().status;
+  if (answer_.failed() || status < 100 || status > 599) co_return Trouble{Refusal::outcome_unknown};
+  co_return std::nullopt;
+}
+
+Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
+  Instant deadline = Clock::now() + patience;
+  while (true) {
+    if (upload()) deadline = Clock::now() + patience;
+    if (const Io result = try_read(); result != Io::blocked) co_return result;
+    if (for_client && request_.is_abandoned()) co_return Io::failed;
+    // The application would wait for the rest. Only a reset may tell it: some take a close for the body's
+    // end.
+    if (client_trouble_ && final_status_ < 300) co_return Io::failed;
+    if (for_client && is_live_ && patience > context_.application_timeout &&
+        answer_.framing().kind != Framing::Kind::length && request_.stream().is_closing())
+      deadline = std::min(deadline, Clock::now() + kPatienceAfterClose);
+    const Instant give_up = awaits_client() ? std::min(deadline, request_.deadline()) : deadline;
+    if (co_await fiber_.wait(std::min(until, give_up))) continue;
+    if (until < give_up) co_return Io::blocked;
+    upload_was_cut_ |= awaits_client();
+    co_return Io::failed;
+  }
+}
+
+Task<> Call::finish_upload() {
+  Instant deadline = Clock::now() + context_.application_timeout;
+  size_t unacknowledged = 0;
+  while (true) {
+    const bool moved = upload();
+    if (!is_delivering()) co_return;
+    const Instant now = Clock::now();
+    const size_t before = std::exchange(unacknowledged, application_.unacknowledged_bytes());
+    if (moved || unacknowledged < before) deadline = now + context_.application_timeout;
+    if (application_.was_reset() || now >= deadline || (awaits_client() && now >= request_.deadline())) break;
+    co_await fiber_.wait(now);  // acknowledgements raise no event, so this looks again at every sweep
+  }
+  application_.reset_on_close(true);
+}
+
+}  // namespace seawall::proxy

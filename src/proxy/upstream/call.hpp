@@ -1,0 +1,92 @@
+// The application's side of one request: sending it, once, and reading the answer. Both go on at the same
+// time, since an application may begin to answer before it has read the request.
+#pragma once
+
+#include "proxy/http/parser.hpp"
+#include "proxy/request/incoming_request.hpp"
+
+namespace seawall::proxy {
+
+inline Parser::From sender_of(const Stream& stream) {
+  return stream.pipe() != nullptr ? Parser::From::gateway : Parser::From::outside;
+}
+
+class Call {
+ public:
+  /// `application` may be the pipe to another gateway. With `expects_continue` it is asked to say when it has
+  /// read the head. The body does not wait for that.
+  Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request,
+       bool expects_continue = false);
+
+  /// Reads the answer's next head, which may be an interim one.
+  Task<std::optional<Trouble>> read_head();
+  /// Adds to the answer's body, or completes it. `blocked` if nothing came by `until`, and `failed` if the
+  /// answer was cut or nothing moved for as long as `patience`. With `for_client`, its reset is a failure
+  /// too.
+  Task<Io> read_more(Instant until, Duration patience, bool for_client);
+
+  /// Passes on what it can of the request without waiting. Returns whether anything moved.
+  bool upload();
+  [[nodiscard]] bool is_uploading() const { return is_uploading_; }
+  /// For an application that has answered and reads on. Ends once the request is delivered, or never will be.
+  Task<> finish_upload();
+  /// Whether the application's host has acknowledged the request's last byte.
+  bool is_delivered();
+  /// Whether that host has acknowledged any of it.
+  [[nodiscard]] bool has_begun_to_arrive() const { return application_.unacknowledged_bytes() < sent_bytes_; }
+  /// Whether some of the request has yet to arrive, and still may.
+  bool is_delivering() { return is_uploading_ || (sent_whole_ && !is_delivered()); }
+  /// Whether the client had broken the request off, or let it stall, when the application gave up on it.
+  [[nodiscard]] bool upload_was_cut() const { return upload_was_cut_; }
+
+  Parser& answer() { return answer_; }
+
+  /// Called once if the application has said nothing for a while.
+  std::function<void()> on_silence;
+  /// Called once the end of a long body has been sent.
+  std::function<void()> on_uploaded;
+  /// Called at the answer's final head, with its time. Returns whether the connection may be kept.
+  std::function<bool(Instant, bool had_body)> on_answer;
+  /// Called as soon as the exchange is over and has left the connection clean, with the time of the answer's
+  /// head and the idle timeout that it announced. The call no longer touches the stream.
+  std::function<void(Instant, std::optional<Duration>)> on_reusable;
+
+ private:
+  void take_tail();
+  [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
+  void on_application_gave_up();
+  [[nodiscard]] bool is_body_safe_to_leave() const;
+  void on_final_head();
+  void choose_ending();
+  Io try_read();
+  void parse();
+
+  Context& context_;
+  Fiber& fiber_;
+  Stream& application_;
+  IncomingRequest& request_;
+
+  Framing framing_;
+  std::string outgoing_;
+  std::string_view unsent_;  // the end of outgoing_
+  std::uint64_t sent_bytes_ = 0;
+  bool is_uploading_ = true;
+  bool was_held_up_ = false;  // by the application, which is not the client's fault
+  Instant last_sent_;
+  bool sent_whole_ = false;
+  bool is_delivered_ = false;
+  bool expects_continue_;
+  bool has_continued_ = false;
+  bool would_be_orphaned_ = false;  // by this process's death, in place of being reset
+  bool upload_was_cut_ = false;
+  std::optional<Trouble> client_trouble_;
+
+  Parser answer_;
+  int final_status_ = 0;  // until its head has come
+  Instant answered_;
+  bool may_reuse_ = false;
+  bool is_live_ = false;
+  std::optional<Duration> idle_timeout_;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,186 @@
+#include "proxy/upstream/pool.hpp"
+
+#include <boost/asio/ip/tcp.hpp>
+#include <tuple>
+
+#include "base/asio_address.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kMaxRest = 1s;
+/// One connection rests for this long, to show whether its application keeps them open. More could take up
+/// all the processes of a server that has one for each.
+constexpr Duration kTrial = 200ms;
+constexpr Duration kShortestAttempt = 400ms;
+constexpr Duration kAvoidAfterFailure = 2s;
+/// The news of a backlog is repeated within this, for as long as it lasts.
+constexpr Duration kBacklogNews = 250ms;
+constexpr size_t kMaxAttempts = 3;
+
+}  // namespace
+
+Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
+                                         const TlsContext* tls, Instant deadline) {
+  const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(endpoint);
+  UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd || (connect(fd.get(), peer.data(), peer.size()) != 0 && errno != EINPROGRESS)) co_return nullptr;
+  auto stream =
+      std::make_unique<Stream>(poller, std::move(fd), tls != nullptr ? tls->new_session() : nullptr);
+  stream->attach(&fiber);
+  if (co_await stream->handshake(deadline) != Io::done) co_return nullptr;
+  co_return stream;
+}
+
+Pool::Lease::Lease(Pool& pool, Member& member, Link link)
+    : pool_(pool), member_(member), link_(std::move(link)) {
+  ++member_.busy;
+}
+
+Pool::Lease::~Lease() {
+  --member_.busy;
+}
+
+// After a pass that is out of date the connection still rests, unused, so that the next one overlaps it.
+bool Pool::Lease::on_answer(Instant now, bool had_body) {
+  member_.body_reuse.on_alive(link_.opened, now);
+  link_.had_body = had_body;
+  if (had_body && member_.body_reuse.count_body(now)) pool_.request_trial(member_.endpoint);
+  return !had_body || member_.body_reuse.has_passed();
+}
+
+void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeout) {
+  if (member_.is_retired || (!member_.keeps_connections && !member_.resting.empty()))
+    return link_.stream.reset();
+  if (Clock::now() < std::exchange(member_.owes_close_until, {})) return link_.stream.reset();
+  link_.stream->attach(nullptr);
+  const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
+  member_.resting.push_back({std::move(link_), Clock::now(), answered + rest});
+}
+
+Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
+           size_t max_connections, bool expects_continue)
+    : poller_(poller),
+      tls_(std::move(tls)),
+      members_(endpoints.size()),
+      max_connections_(max_connections),
+      expects_continue_(expects_continue) {
+  for (size_t i = 0; i < endpoints.size(); ++i) members_[i].endpoint = endpoints[i];
+}
+
+Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried) {
+  const auto rank = [&](const Member& member) {
+    return std::tuple(std::ranges::count(tried, &member), member.health, now < member.avoid_until,
+                      member.busy);
+  };
+  Member* best = &members_[++turn_ % members_.size()];
+  for (Member& member : members_) {
+    if (rank(member) < rank(*best)) best = &member;
+  }
+  return *best;
+}
+
+// The connection is closed, since those that were opened meanwhile may be waiting for its process.
+void Pool::end_trial(Member& member, Instant now) {
+  if (member.keeps_connections || member.resting.empty() || now - member.resting.front().since < kTrial)
+    return;
+  member.keeps_connections = member.resting.front().link.stream->is_quiet();
+  member.resting.clear();
+}
+
+Pool::Link Pool::take_resting(Member& member, Instant now) {
+  end_trial(member, now);
+  while (member.keeps_connections && !member.resting.empty()) {
+    Resting last = std::move(member.resting.back());
+    member.resting.pop_back();
+    if (now >= last.usable_until || last.link.stream->is_worn()) continue;
+    if (last.link.stream->is_quiet()) {
+      member.body_reuse.on_alive(last.link.opened, now);
+      if (last.link.had_body && !member.body_reuse.is_allowed(now)) continue;
+      return std::move(last.link);
+    }
+    member.keeps_connections = false;  // and the others may be about to be closed too
+    member.resting.clear();
+  }
+  return {};
+}
+
+Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
+  std::vector<const Member*> tried;
+  while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
+    const Instant now = Clock::now();
+    Member& member = choose(now, tried);
+    if (member.health == Health::barred) co_return;
+    Link link = take_resting(member, now);
+    if (!link.stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
+      // Those that are as likely to answer share the time.
+      const auto rivals = std::ranges::count_if(members_, [&](const Member& other) {
+        return other.health == member.health && std::ranges::count(tried, &other) == 0;
+      });
+      const Duration attempt = (deadline - now) / std::min<std::int64_t>(rivals, kMaxAttempts - tried.size());
+      const Lease while_connecting(*this, member, {});
+      link.opened = now;
+      link.stream = co_await connect_to(poller_, fiber, member.endpoint, tls_ ? &*tls_ : nullptr,
+                                        now + std::max(attempt, kShortestAttempt));
+    }
+    if (link.stream) {
+      link.stream->attach(&fiber);
+      link.stream->reset_on_close(true);
+      lease.emplace(*this, member, std::move(link));
+      co_return;
+    }
+    member.avoid_until = Clock::now() + kAvoidAfterFailure;
+    tried.push_back(&member);
+  }
+}
+
+void Pool::succeed(Pool& old) {
+  for (Member& before : old.members_) {
+    for (Member& member : members_) {
+      if (member.endpoint != before.endpoint) continue;
+      member.keeps_connections = before.keeps_connections;
+      member.body_reuse = before.body_reuse;
+    }
+    before.is_retired = true;
+    before.resting.clear();
+  }
+}
+
+void Pool::set_health(std::map<Endpoint, Health> health) {
+  for (Member& member : members_) member.health = health[member.endpoint];
+}
+
+void Pool::give_up_one(const Endpoint& application) {
+  for (Member& member : members_) {
+    if (member.endpoint != application) continue;
+    if (member.resting.empty()) {
+      member.owes_close_until = Clock::now() + kBacklogNews;
+    } else {
+      member.resting.pop_front();
+    }
+  }
+}
+
+void Pool::on_trial(const wire::BodyTrial& trial) {
+  const auto application = Endpoint::parse(trial.application());
+  const Instant at(Duration(trial.passed_at_ns()));
+  for (Member& member : members_) {
+    if (member.endpoint == application)
+      member.body_reuse.on_trial(trial.has_passed_at_ns() ? std::optional(at) : std::nullopt);
+  }
+}
+
+void Pool::close_stale(Instant now) {
+  for (Member& member : members_) {
+    end_trial(member, now);
+    std::erase_if(member.resting, [now](const Resting& resting) { return resting.usable_until <= now; });
+  }
+}
+
+size_t Pool::connections() const {
+  size_t count = 0;
+  for (const Member& member : members_) count += member.busy + member.resting.size();
+  return count;
+}
+
+}  // namespace seawall::proxy

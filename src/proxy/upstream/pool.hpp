@@ -1,0 +1,122 @@
+// One service's applications, and a shard's connections to them.
+//
+// A request that is written to a connection just as the application closes it has an unknown outcome, and is
+// never resent. So a connection rests for at most a second, which is less than servers' idle timeouts, and is
+// checked again at the moment it is taken. Some servers close after every answer without saying so, so none
+// is reused until one has stayed open for a while. After a request with a body, BodyReuse decides too.
+//
+// Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
+// close the kernel would go on sending a request that had been given up.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/address.hpp"
+#include "proxy/io/stream.hpp"
+#include "proxy/worker.pb.h"
+#include "proxy/worker/body_reuse.hpp"
+
+namespace seawall::proxy {
+
+/// From its question, for a request to find a connection. A refusal then comes within 2 s.
+constexpr Duration kTimeToConnect = 1500ms;
+
+/// Opens a connection for `fiber`. Null if that fails by `deadline`, which leaves no doubt that nothing was
+/// sent.
+Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
+                                         const TlsContext* tls, Instant deadline);
+
+class Pool {
+  struct Member;
+  struct Link {
+    std::unique_ptr<Stream> stream;
+    Instant opened;
+    bool had_body = false;  // with its last request
+  };
+
+ public:
+  enum class Health : std::uint8_t { well, sick, barred };
+
+  /// The use of one connection for one request. Unless it is given back, the connection closes.
+  class Lease {
+   public:
+    Lease(Pool& pool, Member& member, Link link);
+    Lease(Lease&& other) noexcept : Lease(other.pool_, other.member_, std::move(other.link_)) {}
+    Lease& operator=(Lease&&) = delete;
+    ~Lease();
+
+    Stream& stream() { return *link_.stream; }
+    [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
+    /// Call it at an answer's final head. Returns false if the connection will be closed for having had a
+    /// body.
+    bool on_answer(Instant now, bool had_body);
+    /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
+    /// Keep-Alive field says, if anything.
+    void give_back(Instant answered, std::optional<Duration> idle_timeout);
+
+   private:
+    Pool& pool_;
+    Member& member_;
+    Link link_;
+  };
+
+  Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
+       size_t max_connections, bool expects_continue);
+
+  /// Tries the least busy healthy application first, and then the others that are not barred. Leaves `lease`
+  /// empty if all fail, or little is left until `deadline`.
+  Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline);
+
+  /// Takes over what the pool from before a reload has learnt. That one lets no more connections rest.
+  void succeed(Pool& old);
+  /// Those that are left out are well.
+  void set_health(std::map<Endpoint, Health> health);
+  /// Closes one connection to it, as soon as one is idle. A server with a process for each can then take
+  /// another.
+  void give_up_one(const Endpoint& application);
+  void on_trial(const wire::BodyTrial& trial);
+  void close_stale(Instant now);
+  /// Whether the operator has said that the applications bear `Expect: 100-continue`.
+  [[nodiscard]] bool expects_continue() const { return expects_continue_; }
+  [[nodiscard]] size_t connections() const;
+  [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
+  [[nodiscard]] bool is_mostly_used() const { return 4 * connections() > 3 * max_connections_; }
+
+  /// Its result is to be given to on_trial().
+  std::function<void(const Endpoint& application)> request_trial;
+
+ private:
+  struct Resting {
+    Link link;
+    Instant since;
+    Instant usable_until;
+  };
+  struct Member {
+    Endpoint endpoint;
+    Health health = Health::well;
+    bool keeps_connections = false;
+    bool is_retired = false;
+    BodyReuse body_reuse;
+    Instant owes_close_until;
+    Instant avoid_until;
+    size_t busy = 0;
+    std::deque<Resting> resting;  // the newest is last, and is taken first
+  };
+
+  Member& choose(Instant now, const std::vector<const Member*>& tried);
+  static void end_trial(Member& member, Instant now);
+  static Link take_resting(Member& member, Instant now);
+
+  Poller& poller_;
+  std::optional<TlsContext> tls_;
+  std::vector<Member> members_;
+  size_t max_connections_;
+  bool expects_continue_;
+  size_t turn_ = 0;
+};
+
+}  // namespace seawall::proxy

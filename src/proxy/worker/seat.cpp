@@ -1,0 +1,22 @@
+#include "proxy/worker/seat.hpp"
+
+namespace seawall::proxy {
+
+ClientConnection::ClientConnection(std::shared_ptr<Service> service, const IpAddress& client_address,
+                                   Seat& seat)
+    : seat_(seat), fiber_(seat.deadline), service_(std::move(service)), client_address_(client_address) {
+  seat.review_at = Fiber::kNever;
+}
+
+void ClientConnection::ban() {
+  banned_ = true;
+  fiber_.wake();
+}
+
+void ClientConnection::follow(std::shared_ptr<Service> successor) {
+  has_lapsed_ |= !successor;
+  is_checked_ = false;
+  if (successor) service_ = std::move(successor);
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,64 @@
+// What a Server knows of a client's connection, whatever is spoken on it.
+#pragma once
+
+#include <memory>
+
+#include "base/address.hpp"
+#include "proxy/io/task.hpp"
+
+namespace seawall::proxy {
+
+struct Seat;
+struct Service;
+
+class ClientConnection {
+ public:
+  ClientConnection(const ClientConnection&) = delete;
+  ClientConnection& operator=(const ClientConnection&) = delete;
+  virtual ~ClientConnection() = default;
+
+  Fiber& fiber() { return fiber_; }
+  [[nodiscard]] const IpAddress& client_address() const { return client_address_; }
+  [[nodiscard]] const Service& service() const { return *service_; }
+  /// Ends the connection as soon as no request is in flight.
+  void ban();
+  /// Ends it after its present exchange, which has only seconds if it must hurry. The wait for the
+  /// application does not count.
+  virtual void evict(bool must_hurry) = 0;
+  /// After a reload. `successor` is null if its service has gone. Call review() soon.
+  void follow(std::shared_ptr<Service> successor);
+  /// Ends it if a new connection could not be what it is, or its time to give way is up. Call it again at its
+  /// seat's `review_at`.
+  virtual void review(Instant now) = 0;
+  [[nodiscard]] virtual bool is_idle() const = 0;
+  /// Whether service() only stands for its endpoint, since the client has yet to name one.
+  [[nodiscard]] virtual bool awaits_name() const { return false; }
+  /// Whether a request has yet to arrive or be answered, or its client has yet to take the answer. One that
+  /// came during the drain counts only in the last stage, or a lone gateway would never get there.
+  [[nodiscard]] virtual bool holds_drain() = 0;
+
+ protected:
+  /// For a connection that has to go, to finish what is on its way.
+  static constexpr Duration kGrace = 2s;
+
+  ClientConnection(std::shared_ptr<Service> service, const IpAddress& client_address, Seat& seat);
+
+  Seat& seat_;
+  Fiber fiber_;
+  std::shared_ptr<Service> service_;
+  IpAddress client_address_;
+  bool banned_ = false;
+  bool is_checked_ = false;  ///< Against this version of its service.
+  bool has_lapsed_ = false;  ///< So it takes no further request.
+};
+
+/// Where a shard keeps one connection. Seats lie side by side, so a sweep touches no idle connection's
+/// memory.
+struct Seat {
+  Instant deadline = Fiber::kNever;
+  Instant review_at = Fiber::kNever;
+  std::uint64_t number = 0;
+  std::unique_ptr<ClientConnection> connection;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,303 @@
+#include "proxy/worker/server.hpp"
+
+#include <set>
+
+#include "proxy/descriptor_budget.hpp"
+#include "proxy/tcp/passthrough.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+constexpr Duration kSweepPeriod = 250ms;
+constexpr int kVerdictsPerTurn = 64;
+constexpr int kReviewsPerTurn = 32;
+constexpr Duration kLagPeriod = 25ms;
+
+/// A name may have passed to another service, and so may an address.
+bool succeeds(const wire::Service& next, const Service& old) {
+  return Endpoint::parse(next.endpoint()) == old.endpoint &&
+         next.has_passthrough() == old.passthrough.has_value() &&
+         (next.name() == old.name || next.keys().former().service() == old.name);
+}
+
+/// While nodes differ in their description, its home may have let in a client that this gateway would not.
+bool takes_guest(const Service& service, const detour::wire::Opening& opening) {
+  const auto is_address = [](const std::string& bytes) { return bytes.size() == 4 || bytes.size() == 16; };
+  const bool is_trusted =
+      !service.tls || !service.tls->asks_for_certificate() ||
+      (opening.certificate_chain().empty() ? opening.has_certificate_subject()
+                                           : service.tls->trusts(opening.certificate_chain()));
+  return !service.passthrough && is_address(opening.client_address()) &&
+         std::ranges::all_of(opening.hidden_addresses(), is_address) &&
+         (opening.hidden_addresses().empty() || service.hider.is_on()) &&
+         (opening.endpoint().empty() || Endpoint::parse(opening.endpoint()) == service.endpoint) &&
+         is_trusted;
+}
+
+}  // namespace
+
+Server::Server(Loop& loop, Admitter& admitter, Handlers handlers)
+    : loop_(loop),
+      handlers_(std::move(handlers)),
+      context_{admitter},
+      sweeper_(loop, [this](Instant now) { sweep(now); }),
+      alarm_(loop,
+             [this](Instant now) {
+               context_.alarms.ring(now);
+               request_turn();
+             }),
+      watch_(loop, context_.poller.fd(), [this] { take_turn(); }) {
+  admitter.decided.on_added = [this] { request_turn(); };
+  context_.poller.on_work = [this] { request_turn(); };
+}
+
+Server::~Server() {
+  context_.admitter.decided.on_added = [] {};
+  context_.access_log.flush();
+}
+
+void Server::request_turn() {
+  if (std::exchange(turn_is_coming_, true)) return;
+  post(loop_, lifetime_.guard([this] {
+    turn_is_coming_ = false;
+    take_turn();
+  }));
+}
+
+void Server::take_turn() {
+  context_.poller.poll({});
+  review_connections();
+  wake_decided();
+  finish_turn();
+  if (context_.poller.has_queue() || !context_.admitter.decided.queue.empty() || !unreviewed_.empty())
+    request_turn();
+}
+
+// After a stall, thousands come at once. Were all begun together, each would open its own connection to the
+// application, and the search for free ports would take longer than the requests.
+void Server::wake_decided() {
+  std::deque<Ticket*>& queue = context_.admitter.decided.queue;
+  for (int i = 0; i < kVerdictsPerTurn && !queue.empty(); ++i) {
+    Ticket* ticket = queue.front();
+    queue.pop_front();
+    if (ticket != nullptr) ticket->wake();
+  }
+}
+
+void Server::set_up(const wire::Setup& setup) {
+  context_.idle_timeout = from_seconds(setup.idle_timeout_s());
+  context_.application_timeout = from_seconds(setup.application_timeout_s());
+  if (setup.most_socket_bytes() > 0) context_.sockets.set_budget(setup.most_socket_bytes());
+  context_.access_log.open(setup.access_log());
+  set_up_hiding(setup);
+  const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
+  const auto before = std::exchange(services_, {});
+  absl::flat_hash_map<const Service*, std::shared_ptr<Service>> successors;
+  std::map<Endpoint, std::shared_ptr<Service>> by_endpoint;
+  for (const wire::Service& declared : setup.services()) {
+    const auto service = services_[declared.name()] = make_service(declared, connections_each);
+    if (!service->passthrough) by_endpoint[service->endpoint] = service;
+    for (const auto& [name, old] : before) {
+      if (succeeds(declared, *old) && (name == declared.name() || !successors.contains(old.get())))
+        successors[old.get()] = service;
+    }
+  }
+  for (const auto& [name, old] : before) {
+    if (const auto& successor = successors[old.get()]) successor->pool.succeed(old->pool);
+  }
+  name_services(setup);
+  unreviewed_.clear();
+  for (Seat& seat : seats_) {
+    if (!seat.connection) continue;
+    const Service& old = seat.connection->service();
+    seat.connection->follow(seat.connection->awaits_name() ? by_endpoint[old.endpoint] : successors[&old]);
+    seat.connection->is_idle() ? unreviewed_.push_back(&seat) : unreviewed_.push_front(&seat);
+  }
+  apply_conditions();
+  wake_connections();
+}
+
+std::shared_ptr<Service> Server::make_service(const wire::Service& declared, size_t most_connections) {
+  std::vector<Endpoint> applications;
+  for (const std::string& text : declared.applications())
+    applications.push_back(Endpoint::parse(text).value());
+  auto service = std::make_shared<Service>(
+      declared.name(), Endpoint::parse(declared.endpoint()).value(), client_tls(declared),
+      hiders_.of(declared.name()),
+      Pool(context_.poller, applications, application_tls(declared), most_connections,
+           declared.expect_continue()),
+      KeyPolicy(declared.keys()), nullptr,
+      declared.has_passthrough() ? std::optional(declared.passthrough()) : std::nullopt);
+  service->pool.request_trial = [this, name = declared.name()](const Endpoint& application) {
+    wire::BodyTrial wanted;
+    wanted.set_service(name);
+    wanted.set_application(application.to_string());
+    handlers_.on_trial_wanted(std::move(wanted));
+  };
+  versions_.emplace_back(service, applications);
+  return service;
+}
+
+// An application that has been taken out goes on with the answers and streams that it has begun.
+void Server::set_up_hiding(wire::Setup setup) {
+  std::erase_if(versions_, [](const auto& version) { return version.first.expired(); });
+  for (const auto& [version, applications] : versions_) {
+    for (const Endpoint& application : applications)
+      setup.add_hidden_addresses(application.address.to_string());
+  }
+  hiders_.set_up(setup);
+}
+
+// Each may have a certificate to verify. One that brings a request does not wait for its turn.
+void Server::review_connections() {
+  for (int i = 0; i < kReviewsPerTurn && !unreviewed_.empty(); ++i, unreviewed_.pop_front()) {
+    if (const auto& connection = unreviewed_.front()->connection) connection->review(Clock::now());
+  }
+}
+
+void Server::name_services(const wire::Setup& setup) {
+  for (auto& [endpoint, hosts] : virtual_hosts_) hosts.clear();
+  std::set<Endpoint> named;
+  for (const wire::Service& declared : setup.services()) {
+    VirtualHosts::Slot& service = services_.at(declared.name());
+    VirtualHosts& hosts = virtual_hosts_[service->endpoint];
+    if (declared.hosts().empty()) hosts.add("", service);
+    for (const std::string& host : declared.hosts()) hosts.add(host, service);
+    if (!declared.hosts().empty()) named.insert(service->endpoint);
+  }
+  for (const auto& [name, service] : services_) {
+    if (named.contains(service->endpoint)) service->virtual_hosts = &virtual_hosts_[service->endpoint];
+  }
+}
+
+void Server::set_conditions(wire::Conditions conditions) {
+  const wire::Conditions& now = context_.conditions;
+  const wire::Conditions before = std::exchange(context_.conditions, std::move(conditions));
+  apply_conditions();
+  if (now.draining() != before.draining() || now.closing() != before.closing() ||
+      now.crowded() != before.crowded())
+    wake_connections();
+}
+
+void Server::apply_conditions() {
+  hiders_.set_conditions(context_.conditions);
+  for (const auto& [name, service] : services_) {
+    std::map<Endpoint, Pool::Health> health;
+    for (const auto& sick : context_.conditions.sick_applications()) {
+      if (sick.service() != name) continue;
+      health[Endpoint::parse(sick.endpoint()).value()] =
+          sick.barred() ? Pool::Health::barred : Pool::Health::sick;
+    }
+    service->pool.set_health(std::move(health));
+    std::vector<std::string> ticket_keys;
+    for (const auto& key : context_.conditions.ticket_keys().keys()) {
+      if (key.service() == name) ticket_keys.push_back(key.secret());
+    }
+    if (service->tls) service->tls->accept_tickets(std::move(ticket_keys));
+  }
+}
+
+void Server::wake_connections() {
+  for (const Seat& seat : seats_) {
+    if (seat.connection) seat.connection->fiber().wake();
+  }
+  request_turn();
+}
+
+void Server::adopt(std::uint64_t number, const std::string& service, const Endpoint& client,
+                   std::unique_ptr<Transport> transport, bool is_exempt) {
+  if (free_seats_.empty()) free_seats_.push_back(&seats_.emplace_back());
+  Seat& seat = *free_seats_.back();
+  free_seats_.pop_back();
+  seat.number = number;
+  if (VirtualHosts::Slot& slot = services_.at(service); slot->passthrough) {
+    seat.connection =
+        std::make_unique<Passthrough>(context_, slot, client, is_exempt, std::move(transport), seat, ended_);
+  } else {
+    seat.connection = std::make_unique<Connection>(context_, slot, client.address, is_exempt,
+                                                   std::move(transport), seat, ended_);
+  }
+  sweeper_.set_no_later_than(Clock::now() + kSweepPeriod);
+  request_turn();
+}
+
+void Server::receive(const detour::wire::Parcel& parcel) {
+  context_.pipes.receive(parcel, std::bind_front(&Server::receive_guest, this));
+  sweeper_.set_no_later_than(Clock::now() + kSweepPeriod);
+  request_turn();
+}
+
+void Server::ban(const IpAddress& source) {
+  if (connections() > 0) newly_banned_.insert(source);
+}
+
+void Server::evict(std::uint64_t number, bool must_hurry) {
+  if (connections() > 0) newly_evicted_[number] |= must_hurry;
+}
+
+void Server::on_backlog(const Endpoint& application) {
+  for (const auto& [name, service] : services_) service->pool.give_up_one(application);
+}
+
+void Server::on_trial(const wire::BodyTrial& trial) {
+  if (const auto service = services_.find(trial.service()); service != services_.end())
+    service->second->pool.on_trial(trial);
+}
+
+void Server::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening) {
+  const auto service = services_.find(opening.service());
+  if (service == services_.end() || !takes_guest(*service->second, opening))
+    return pipe->close(to_string(Refusal::no_application));
+  auto guest = std::make_unique<Guest>(context_, service->second, std::move(pipe), opening, ended_guests_);
+  const Guest* key = guest.get();
+  guests_.emplace(key, std::move(guest));
+}
+
+void Server::sweep(Instant now) {
+  const bool is_draining = context_.conditions.draining();
+  is_transferring_ = false;
+  for (const auto& [key, guest] : guests_) {
+    is_transferring_ |= is_draining && guest->holds_drain(context_.conditions);
+    guest->fiber().wake_if_due(now);
+  }
+  for (const Seat& seat : seats_) {
+    if (!seat.connection) continue;
+    if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
+      seat.connection->ban();
+    if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number))
+      seat.connection->evict(newly_evicted_[seat.number]);
+    if (now >= seat.review_at) seat.connection->review(now);
+    if (is_draining && !is_transferring_) is_transferring_ = seat.connection->holds_drain();
+    if (now >= seat.deadline) seat.connection->fiber().wake_if_due(now);
+  }
+  newly_banned_.clear();
+  newly_evicted_.clear();
+  context_.abandoned.sweep();
+  context_.sockets.measure();
+  bool is_busy = connections() > 0 || !guests_.empty() || !context_.abandoned.empty();
+  for (const auto& [name, service] : services_) {
+    service->pool.close_stale(now);
+    is_busy |= service->pool.connections() > 0;
+  }
+  context_.access_log.flush();
+  request_turn();
+  if (is_busy) sweeper_.set(now + kSweepPeriod);
+  handlers_.on_sweep(now);
+}
+
+void Server::finish_turn() {
+  for (Seat* seat : std::exchange(ended_, {})) {
+    seat->connection.reset();
+    free_seats_.push_back(seat);
+    handlers_.on_closed(seat->number);
+  }
+  for (const Guest* guest : std::exchange(ended_guests_, {})) guests_.erase(guest);
+  for (detour::wire::Parcel& parcel : context_.pipes.take_parcels()) handlers_.on_parcel(std::move(parcel));
+  if (context_.alarms.next() != Fiber::kNever) alarm_.set_no_later_than(context_.alarms.next());
+  if (context_.poller.handshake_lag() >= kLagPeriod && Clock::now() >= next_lag_told_) {
+    next_lag_told_ = Clock::now() + kLagPeriod;
+    handlers_.on_handshake_lag(context_.poller.handshake_lag());
+  }
+}
+
+}  // namespace seawall::proxy

@@ -1,0 +1,110 @@
+// The proxy in one shard: it takes clients' connections and other gateways' requests, and does all of TLS and
+// HTTP for them, on the shard's loop.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+#include <map>
+
+#include "base/loop.hpp"
+#include "proxy/h1/connection.hpp"
+#include "proxy/worker/guest.hpp"
+#include "proxy/worker/hiding_setup.hpp"
+
+namespace seawall::proxy {
+
+class Server {
+ public:
+  struct Handlers {
+    /// Once for each adopted connection, after its transport has been destroyed.
+    std::function<void(std::uint64_t number)> on_closed;
+    /// What its pipes have to say to another gateway.
+    std::function<void(detour::wire::Parcel)> on_parcel = [](auto&&) {};
+    /// Four times a second while it has any connection, and once after the last has gone.
+    std::function<void(Instant now)> on_sweep = [](Instant) {};
+    /// How long the oldest handshake has waited for its turn, several times in each tick of admission.
+    std::function<void(Duration lag)> on_handshake_lag = [](Duration) {};
+    /// Asks whether an application skips unread bodies. The result goes to on_trial() in every shard.
+    std::function<void(wire::BodyTrial)> on_trial_wanted = [](auto&&) {};
+  };
+
+  /// `admitter` must outlive it.
+  Server(Loop& loop, Admitter& admitter, Handlers handlers);
+  ~Server();
+
+  /// Has it share its budgets with the gateway's other shards. Call it first.
+  void join(UniqueFd usage, size_t shard, size_t workers) {
+    context_.usage.join(std::move(usage), shard);
+    context_.usage.workers = workers;
+  }
+  void set_up(const wire::Setup& setup);
+  void set_conditions(wire::Conditions conditions);
+
+  [[nodiscard]] bool serves(const std::string& service) const { return services_.contains(service); }
+  /// Whether evict() has any effect on that service's connections.
+  [[nodiscard]] bool can_evict(const std::string& service) const {
+    return !services_.at(service)->passthrough;
+  }
+  /// For the transports of its clients.
+  Poller& poller() { return context_.poller; }
+  /// `number` is the caller's name for the connection, and `service` is any at its endpoint. An exempt client
+  /// never gives way.
+  void adopt(std::uint64_t number, const std::string& service, const Endpoint& client,
+             std::unique_ptr<Transport> transport, bool is_exempt = false);
+  void receive(const detour::wire::Parcel& parcel);
+  /// Drops that source's connections.
+  void ban(const IpAddress& source);
+  /// Closes it, as soon as that loses no request. If it must hurry, it has only seconds.
+  void evict(std::uint64_t number, bool must_hurry = false);
+  /// New connections wait at that application, so it closes one that is reused.
+  void on_backlog(const Endpoint& application);
+  void on_trial(const wire::BodyTrial& trial);
+  /// Call it after anything but the poller has woken a connection.
+  void request_turn();
+
+  [[nodiscard]] bool is_closing() const { return context_.conditions.closing(); }
+  [[nodiscard]] size_t connections() const { return seats_.size() - free_seats_.size(); }
+  /// Whether anything held a drain at the last sweep. See ClientConnection::holds_drain().
+  [[nodiscard]] bool is_transferring() const { return is_transferring_; }
+  /// The counts since the last call.
+  Counters take_counters() { return std::exchange(context_.counters, {}); }
+
+ private:
+  void take_turn();
+  void wake_decided();
+  std::shared_ptr<Service> make_service(const wire::Service& declared, size_t most_connections);
+  void set_up_hiding(wire::Setup setup);
+  void name_services(const wire::Setup& setup);
+  void review_connections();
+  void apply_conditions();
+  void wake_connections();
+  void receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening);
+  void sweep(Instant now);
+  void finish_turn();
+
+  Loop& loop_;
+  Handlers handlers_;
+  Hiders hiders_;
+  Context context_;
+  std::map<std::string, std::shared_ptr<Service>> services_;
+  std::map<Endpoint, VirtualHosts> virtual_hosts_;  // services point here, so none is erased
+  std::vector<std::pair<std::weak_ptr<Service>, std::vector<Endpoint>>> versions_;  // with their applications
+  std::deque<Seat*> unreviewed_;                                                    // since the last setup
+  std::vector<Seat*> ended_;
+  std::deque<Seat> seats_;
+  std::vector<Seat*> free_seats_;
+  std::vector<const Guest*> ended_guests_;
+  absl::flat_hash_map<const Guest*, std::unique_ptr<Guest>> guests_;
+  absl::flat_hash_set<IpAddress> newly_banned_;
+  absl::flat_hash_map<std::uint64_t, bool> newly_evicted_;  // whether each must hurry
+  Instant next_lag_told_;
+  bool is_transferring_ = false;
+  bool turn_is_coming_ = false;
+  Timer sweeper_;
+  Timer alarm_;
+  ReadWatch watch_;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,134 @@
+// How the proxy asks whether a request may go to an application. The cap and the ledger are behind it.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "base/address.hpp"
+#include "detour/detour.pb.h"
+#include "proxy/io/task.hpp"
+#include "proxy/keys/keyed.hpp"
+#include "proxy/outcomes.hpp"
+
+namespace seawall::proxy {
+
+struct Query {
+  std::string_view service;
+  IpAddress client;
+  std::uint64_t route = 0;  ///< proxy::route_of()
+  bool is_first = false;    ///< On its connection.
+  bool certified = false;
+  bool eager = false;                 ///< It came the moment that the client had the last answer.
+  bool follows_refusal = false;       ///< One of admission's.
+  bool long_body = false;             ///< It goes on at the client's pace, holding its permit meanwhile.
+  bool may_last = false;              ///< A GET, which may be a long-poll, a stream or a WebSocket.
+  bool is_passthrough = false;        ///< A whole connection, which can take no detour.
+  bool found_no_application = false;  ///< So it can only go elsewhere.
+  std::optional<std::uint64_t> refused_by;         ///< The host of a detour that it has come back from.
+  Duration waited{};                               ///< For an earlier verdict of this gateway's.
+  Instant behind_since;                            ///< When the shard saw the oldest work that it has.
+  const detour::wire::Passage* passage = nullptr;  ///< Of a guest.
+  std::optional<Keyed> keyed;
+};
+
+struct Verdict {
+  enum class Kind : std::uint8_t { forward, replay, refuse, detour };
+
+  struct Detour {
+    std::uint64_t host = 0;  ///< As detour::Pipes::open() takes it.
+    detour::wire::Passage passage;
+  };
+
+  Kind kind = Kind::forward;
+  Refusal refusal{};
+  std::string stored_answer;
+  std::optional<Detour> detour;
+  bool move_on = false;   ///< Another origin has more room, so close the connection after the answer.
+  bool from_bot = false;  ///< With a refusal: its source does not behave like a client.
+};
+
+class Ticket;
+
+/// Tickets whose verdicts have come while their fibers slept.
+struct DecidedTickets {
+  std::deque<Ticket*> queue;  ///< One that has gone since is null.
+  std::function<void()> on_added = [] {};
+};
+
+/// One request's question, and then its leave to go to the application. It holds the request's claim, permit
+/// and place in flight, and gives each up as what became of the request allows.
+class Ticket {
+ public:
+  explicit Ticket(DecidedTickets& decided) : decided_(decided) {}
+  Ticket(const Ticket&) = delete;
+  Ticket& operator=(const Ticket&) = delete;
+  /// A request without an answer may have arrived if mark_sent() was called.
+  virtual ~Ticket() {
+    if (queued_ != nullptr) *queued_ = nullptr;
+  }
+
+  /// Once. Unless the verdict is there when it returns, the fiber is woken for it.
+  void ask(Query query, Fiber& fiber) {
+    consider(std::move(query));
+    fiber_ = &fiber;
+  }
+  /// Null until it has been decided.
+  [[nodiscard]] Verdict* verdict() { return verdict_ && queued_ == nullptr ? &*verdict_ : nullptr; }
+  /// For whoever takes it off the DecidedTickets.
+  void wake() {
+    queued_ = nullptr;
+    fiber_->wake();
+  }
+
+  /// Call before the first byte goes to the application.
+  virtual void mark_sent(const Endpoint& application) = 0;
+  /// The end of a long body has been sent.
+  virtual void report_uploaded() = 0;
+  /// The application has said nothing for a while. Name this end of the connection if all of the request has
+  /// arrived.
+  virtual void report_silence(const std::optional<Endpoint>& own_end) = 0;
+  /// The next report, or the ticket's end, also frees the key. `status` is the answer's, or 0 without one.
+  virtual void leave_key_unused(int status) = 0;
+  /// The application has sent an interim answer, with all of the request at hand.
+  virtual void report_continued() = 0;
+  /// It has read the request, or never will.
+  virtual void report_received() = 0;
+  /// Whether either has been reported, or an answer.
+  [[nodiscard]] virtual bool is_known_read() const = 0;
+  /// The final report for a request that is given up while it may still be read. Call what it returns once
+  /// its connection has shown that this is over, or has failed. That may be after the ticket's end.
+  virtual std::function<void(bool is_settled)> report_watched() = 0;
+  /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
+  virtual void report_answered(int status, std::optional<std::string> stored) = 0;
+
+ protected:
+  /// Must lead to one call of decide(), now or later.
+  virtual void consider(Query query) = 0;
+  void decide(Verdict verdict) {
+    verdict_ = std::move(verdict);
+    if (fiber_ == nullptr) return;
+    queued_ = &decided_.queue.emplace_back(this);
+    decided_.on_added();
+  }
+
+ private:
+  DecidedTickets& decided_;
+  Ticket** queued_ = nullptr;
+  Fiber* fiber_ = nullptr;
+  std::optional<Verdict> verdict_;
+};
+
+class Admitter {
+ public:
+  virtual std::unique_ptr<Ticket> new_ticket() = 0;
+  /// For a request further down a pipeline: its key may be claimed before it is asked about.
+  virtual std::unique_ptr<Ticket> claim_early(std::string_view service, Keyed keyed) = 0;
+
+  DecidedTickets decided;
+
+ protected:
+  ~Admitter() = default;
+};
+
+}  // namespace seawall::proxy

@@ -1,0 +1,25 @@
+#include "proxy/worker/virtual_hosts.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include "proxy/worker/context.hpp"
+
+namespace seawall::proxy {
+
+VirtualHosts::Slot* VirtualHosts::find(std::string_view authority) const {
+  std::string name(authority.substr(0, authority.find(':')));
+  absl::AsciiStrToLower(&name);
+  if (name.ends_with('.')) name.pop_back();
+  auto found = services_.find(name);
+  if (const size_t dot = name.find('.'); found == services_.end() && dot != name.npos && dot > 0)
+    found = services_.find(name.replace(0, dot, "*"));
+  if (found == services_.end()) found = services_.find("");
+  return found == services_.end() ? nullptr : &found->second;
+}
+
+bool VirtualHosts::leads_to(std::string_view authority, const Service& service) const {
+  Slot* found = find(authority);
+  return found != nullptr && (*found)->name == service.name;
+}
+
+}  // namespace seawall::proxy

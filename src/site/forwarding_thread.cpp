@@ -1,0 +1,47 @@
+#include "site/forwarding_thread.hpp"
+
+#include <boost/asio/io_context.hpp>
+
+namespace seawall::site {
+
+ForwardingThread::ForwardingThread(node::Node& node, size_t index, filter::Dataplane& dataplane,
+                                   flows::SiteEnd& tunnels, std::vector<ReplySender::Neighbour> neighbours)
+    : loop_(std::make_unique<Loop>(1)),
+      lane_(*loop_, node.lanes().open_lane(mesh::packet_lane(index))),
+      replies_(*loop_, std::move(neighbours)),
+      forwarder_(tunnels.add_forwarder(lane_.mesh(), std::bind_front(&ReplySender::send, &replies_))),
+      queue_(dataplane.on_packet(index, *loop_, [this](const filter::CleanPacket& packet, Instant now) {
+        lane_.mesh().refresh();
+        replies_.note(packet, now);
+        forwarder_.handle_packet(packet, now);
+      })) {
+  lane_.mesh().on_receive(mesh::Topic::tunnel, [this](const mesh::Peer& from, ByteView payload) {
+    forwarder_.handle_frame(from, payload, Clock::now());
+  });
+  thread_ = std::jthread([this, &main = node.loop()] {
+    ::pthread_setname_np(::pthread_self(), "seawall-forward");
+    try {
+      run_in_turns(*loop_);
+    } catch (...) {
+      post(main, [failure = std::current_exception()] { std::rethrow_exception(failure); });
+    }
+  });
+}
+
+ForwardingThread::~ForwardingThread() {
+  loop_->stop();
+}
+
+void ForwardingThread::update(std::vector<ReplySender::Neighbour> neighbours) {
+  post(*loop_, [this, neighbours = std::move(neighbours)] { replies_.update(neighbours); });
+}
+
+void ForwardingThread::send(ByteView ip, flows::Link link) {
+  post(*loop_, [this, copy = Bytes(ip.begin(), ip.end()), link] { replies_.send(copy, link); });
+}
+
+void ForwardingThread::reset_recent(mesh::RunId run) {
+  post(*loop_, [this, run] { forwarder_.reset_recent(run, Clock::now()); });
+}
+
+}  // namespace seawall::site

@@ -1,0 +1,1 @@
+seawall_tests(attacks_tests attacks proxy_support)

@@ -1,0 +1,72 @@
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "base/error.hpp"
+#include "config/key_scope.hpp"
+#include "config/mesh_config.hpp"
+#include "tests/support/paths.hpp"
+
+namespace seawall::config {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+const std::string kTls = "certificate = 'c'\nkey = 'k'\n";
+
+/// The example, with a second service on the address of the first.
+MeshConfig with_second(const std::string& keys, const std::string& application = "10.0.0.41:80",
+                       const std::string& name = "shop") {
+  const std::string text =
+      absl::StrReplaceAll(read_file(test::source_path("examples/mesh.toml")),
+                          {{"{ payments", "{ " + name + " = '" + application + "', payments"}});
+  return parse_mesh_config(text + "[[service]]\nname = '" + name + "'\naddress = '203.0.113.1'\n" + keys,
+                           "mesh.toml");
+}
+
+TEST(Services, NamesAreReadInAnyCase) {
+  const MeshConfig mesh =
+      with_second(kTls + "hosts = ['Shop.Example.', '*.shop.example']", "Shop.Internal:80");
+  EXPECT_THAT(mesh.services.at(1).hosts, testing::ElementsAre("shop.example", "*.shop.example"));
+  EXPECT_EQ(std::get<std::string>(mesh.origins.at(0).applications.at("shop").at(0).host), "shop.internal");
+  EXPECT_EQ(with_second("port = 22\nprotocol = 'TCP'").services.at(1).protocol, Protocol::tcp);
+}
+
+TEST(Services, BadCombinationsNameTheCause) {
+  const std::string twice =
+      kTls + "hosts = 'a.example'\n[[service]]\nname = 'b'\naddress = '203.0.113.1'\nhosts = 'A.example'\n" +
+      kTls;
+  for (const auto& [keys, message] : std::vector<std::pair<std::string, std::string>>{
+           {kTls, "belong to payments too, so one of them needs hosts"},
+           {"hosts = 'a.example'", "both need a certificate, or neither"},
+           {"protocol = 'tcp'", "needs a port of its own"},
+           {"protocol = 'udp'", "protocol must be"},
+           {"protocol = 'tcp'\nport = 22\n" + kTls, "certificate cannot be used with protocol"},
+           {"protocol = 'tcp'\nport = 22\nhosts = 'a.example'", "hosts cannot be used with protocol"},
+           {"protocol = 'tcp'\nport = 22\n[gateway.service.shop]\nhealth_path = '/'",
+            "health_path does not apply"},
+           {"port = 80\n[gateway.service.shop]\nproxy_protocol = true", "proxy_protocol applies only"},
+           {twice, "names a.example, as shop does"},
+           {kTls + "hosts = []", "must name a host"},
+           {kTls + "hosts = 'https://a.example'", "with no port or path"},
+           {kTls + "hosts = 'a.example, b.example'", "must hold ASCII names"},
+           {kTls + "hosts = 'a.*.example'", "must hold ASCII names"}}) {
+    EXPECT_THAT([&keys = keys] { with_second(keys); }, ThrowsMessage<InputError>(HasSubstr(message)));
+  }
+  for (const char* application :
+       {"shop.internal", "10.0.0.256:80", "010.0.0.1:80", "http://shop:80", "shop:0", ":80", ""})
+    EXPECT_THAT([&] { with_second("port = 80", application); },
+                ThrowsMessage<InputError>(HasSubstr("with a port")));
+}
+
+TEST(Services, RemovingANameIsNotRenamingIt) {
+  const MeshConfig both = with_second(kTls + "hosts = 'shop.example'");
+  check_key_scopes(both, parse_mesh_config(read_file(test::source_path("examples/mesh.toml")), "mesh.toml"));
+  check_key_scopes(both, with_second(kTls + "hosts = 'blog.example'", "10.0.0.41:80", "blog"));
+  EXPECT_THAT(
+      [&] { check_key_scopes(both, with_second(kTls + "hosts = 'shop.example'", "10.0.0.41:80", "store")); },
+      ThrowsMessage<InputError>(HasSubstr("former_name")));
+}
+
+}  // namespace
+}  // namespace seawall::config

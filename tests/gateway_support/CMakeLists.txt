@@ -1,0 +1,2 @@
+add_executable(test-shard main.cpp)
+target_link_libraries(test-shard PRIVATE gateway)
