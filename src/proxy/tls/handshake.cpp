@@ -3,6 +3,8 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "proxy/tls/hello_reader.hpp"
+
 namespace seawall::proxy {
 namespace {
 
@@ -30,6 +32,12 @@ void Handshake::prepare(SSL_CTX* context) {
   SSL_CTX_set_keylog_callback(context, [](const SSL* session, const char* line) {
     if (Handshake* handshake = owner(session)) handshake->on_secret(line);
   });
+  // SSL_get_servername() does not give the hello's name when TLS 1.2 resumes.
+  const auto on_hello = [](SSL* session, int*, void*) {
+    if (Handshake* handshake = owner(session)) handshake->server_name_ = name_in_hello(session);
+    return SSL_CLIENT_HELLO_SUCCESS;
+  };
+  SSL_CTX_set_client_hello_cb(context, on_hello, nullptr);
 }
 
 const BIO_METHOD* Handshake::bio_method() {
@@ -111,11 +119,6 @@ bool Handshake::settle() {
 
 std::unique_ptr<CertifiedClient> Handshake::client() const {
   return terms_.is_server ? certified_client(session_.get()) : nullptr;
-}
-
-std::string Handshake::server_name() const {
-  const char* name = SSL_get_servername(session_.get(), TLSEXT_NAMETYPE_host_name);
-  return name != nullptr ? name : "";
 }
 
 }  // namespace seawall::proxy

@@ -28,7 +28,7 @@ class Handshake {
   [[nodiscard]] const Records::Secrets& secrets() const { return secrets_; }
   [[nodiscard]] std::unique_ptr<CertifiedClient> client() const;
   /// Empty if the client named none.
-  [[nodiscard]] std::string server_name() const;
+  [[nodiscard]] const std::string& server_name() const { return server_name_; }
 
  private:
   static const BIO_METHOD* bio_method();
@@ -38,6 +38,7 @@ class Handshake {
   TlsSession session_;
   std::string_view* input_ = nullptr;  // while it advances
   std::string* output_ = nullptr;
+  std::string server_name_;
   int secrets_seen_ = 0;
   Records::Terms terms_;
   Records::Secrets secrets_;

@@ -7,13 +7,17 @@ namespace seawall::proxy {
 
 // The extension is a list of one name: two bytes of length, a type, and two more of length. The real
 // handshake checks those.
-int HelloReader::on_hello(SSL* session, int* /*alert*/, void*) {
+std::string name_in_hello(SSL* session) {
   constexpr size_t kBeforeName = 5;
-  std::string& name = static_cast<HelloReader*>(SSL_get_app_data(session))->server_name_.emplace();
   const unsigned char* bytes = nullptr;
   size_t size = 0;
-  if (SSL_client_hello_get0_ext(session, TLSEXT_TYPE_server_name, &bytes, &size) == 1 && size > kBeforeName)
-    name.assign(bytes + kBeforeName, bytes + size);
+  if (SSL_client_hello_get0_ext(session, TLSEXT_TYPE_server_name, &bytes, &size) != 1 || size <= kBeforeName)
+    return "";
+  return {bytes + kBeforeName, bytes + size};
+}
+
+int HelloReader::on_hello(SSL* session, int* /*alert*/, void*) {
+  static_cast<HelloReader*>(SSL_get_app_data(session))->server_name_ = name_in_hello(session);
   return SSL_CLIENT_HELLO_RETRY;
 }
 

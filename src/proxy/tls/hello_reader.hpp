@@ -8,6 +8,9 @@ namespace seawall::proxy {
 /// The record with which a server says that it has no such name (RFC 6066).
 constexpr std::string_view kUnrecognizedNameAlert{"\x15\x03\x03\x00\x02\x02\x70", 7};
 
+/// For OpenSSL's callback on a hello. Empty if that has no name.
+std::string name_in_hello(SSL* session);
+
 class HelloReader {
  public:
   /// A longer hello is refused, counting its records' headers.
