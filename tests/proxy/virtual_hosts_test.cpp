@@ -132,6 +132,8 @@ TEST_F(VirtualHosts, ANewClientCaEndsOnlyItsOwnServicesConnections) {
 
 TEST_F(VirtualHosts, RemovingAServiceSparesTheOthersAtItsAddress) {
   Peer unused = rig.connect();
+  Peer beginning = rig.connect();
+  beginning.send("GET / HTTP/1.1\r\n");
   Peer sending = rig.connect();
   sending.send("POST / HTTP/1.1\r\nHost: shop.example\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n");
   ASSERT_EQ(sending.receive(), Io::done);
@@ -139,6 +141,7 @@ TEST_F(VirtualHosts, RemovingAServiceSparesTheOthersAtItsAddress) {
   setup.mutable_services()->DeleteSubrange(0, 1);
   rig.set_up(setup);
   EXPECT_EQ(get(unused, "shop.example"), "shop");
+  EXPECT_EQ(beginning.ask("Host: shop.example\r\n\r\n").value().body, "shop");
   EXPECT_EQ(sending.ask("x").value().body, "shop");
 }
 

@@ -37,6 +37,10 @@ void Connection::evict(bool must_hurry) {
   review(Clock::now());
 }
 
+bool Connection::awaits_name() const {
+  return service_->virtual_hosts != nullptr && !client_.uses_tls() && (is_idle() || request_->is_in_head());
+}
+
 void Connection::check_credentials() {
   if (!is_established_ || std::exchange(is_checked_, true)) return;
   const CertifiedClient* certified = client_.certified_client();
@@ -208,9 +212,11 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
                      certified != nullptr ? std::optional(certified->certificate) : std::nullopt},
                     {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_, last_found_no_room_});
   exchange_ = &exchange;
+  request_ = &request;
   if (!is_exempt_) context_.sockets.watch(client_, SocketMemory::Peer::client, source_of(client_address_));
   const Next next = co_await exchange.run();
   exchange_ = nullptr;
+  request_ = nullptr;
   context_.sockets.rest(client_);
   used_ = owes_bytes_ = true;
   last_was_refused_ = exchange.was_refused();

@@ -11,6 +11,7 @@
 namespace seawall::proxy {
 
 class Exchange;
+class H1Request;
 
 class Connection final : public ClientConnection {
  public:
@@ -22,9 +23,7 @@ class Connection final : public ClientConnection {
   void evict(bool must_hurry) override;
   void review(Instant now) override;
   [[nodiscard]] bool is_idle() const override { return exchange_ == nullptr; }
-  [[nodiscard]] bool awaits_name() const override {
-    return service_->virtual_hosts != nullptr && !client_.uses_tls() && is_idle();
-  }
+  [[nodiscard]] bool awaits_name() const override;
   [[nodiscard]] bool holds_drain() override;
 
  private:
@@ -66,7 +65,8 @@ class Connection final : public ClientConnection {
   Instant idle_since_ = Clock::now();
   Instant leaving_since_ = Fiber::kNever;  // once it has been evicted, or has lapsed
   Instant certified_until_ = Fiber::kNever;
-  Exchange* exchange_ = nullptr;  // while it runs
+  Exchange* exchange_ = nullptr;  // while it runs, as is the next
+  const H1Request* request_ = nullptr;
   Stream client_;
   std::unique_ptr<Lookahead> lookahead_;
   Task<> task_;

@@ -35,7 +35,7 @@ std::optional<Trouble> H1Request::decode() {
 
 Task<std::optional<Trouble>> H1Request::read_head() {
   std::optional<Trouble> trouble = take_input();
-  while (!trouble && parser_.state() == Parser::State::in_head) trouble = co_await read_more();
+  while (!trouble && is_in_head()) trouble = co_await read_more();
   const std::string* expect = head().find("Expect");
   expects_continue_ =
       expect != nullptr && head().version >= 11 && same_ignoring_case(*expect, "100-continue");

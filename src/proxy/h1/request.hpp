@@ -25,6 +25,7 @@ class H1Request final : public IncomingRequest {
   std::unique_ptr<Ticket> take_early_ticket() override;
   void look_ahead(std::string_view key, const Service& service, const Sender& sender) override;
 
+  [[nodiscard]] bool is_in_head() const { return parser_.state() == Parser::State::in_head; }
   /// Whether another request may follow.
   [[nodiscard]] bool leaves_connection_usable() const { return parser_.done() && parser_.keeps_alive(); }
 
