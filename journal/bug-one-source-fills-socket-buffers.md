@@ -11,7 +11,17 @@ host. The worker grew to 490 MB too, and no room was left to hold or decode anyb
 stop growing. Nothing is reset, since an honest merchant's downloads look the same. Held answers and decoders count against their source, which may hold by choice only as much as it leaves to others. The same address now stops at 79 downloads, with
 625 MB over all ends of its connections, and the worker at 220 MB.
 
-**Still open.** The bound is for each worker. Streams that began together and whose decoders grow later can still take the decoders' room from others. To reserve each window at the head would withhold honest streams, which mostly stay small.
+**With shards.** A default gateway has eleven shards, and a source's connections fall on them by chance.
+
+| Option | Result, by arithmetic |
+| --- | --- |
+| 512 MiB at each shard | One source can hold 2.8 GiB |
+| Divide a worker's 512 MiB among the shards | Each has 46 MiB, so three slow downloads at one shard get an honest source refused. This was built first |
+| Add up the shards' measurements in shared memory | The same bound as with one process. Chosen |
+
+No shard sees all of a source's routes, so none knows which holds most. Each therefore publishes its own heaviest, and the sum stands in for it. With one shard this is the old rule exactly.
+
+**Still open.** Streams that began together and whose decoders grow later can still take the decoders' room from others. To reserve each window at the head would withhold honest streams, which mostly stay small.
 Unfinished heads and segments behind a gap are bounded only by the number of connections: to see the latter, every sweep would have to ask about every idle socket. The decoders and the segments have unit tests that are expected to fail.
 
 **Cost.** One system call for each such socket in each sweep. A connection that was narrowed stays so, and carries 128 KiB a round trip. One source alone now has 64 MiB of answers held, where it had 128.

@@ -64,8 +64,8 @@ def test_a_source_that_has_taken_its_memory_cannot_hold_more_in_unfinished_heads
 
 
 def test_one_source_cannot_take_every_websocket():
-    mesh = Mesh(extra="[gateway]\nworkers = 1\n")
-    mesh.program = f"prlimit --nofile=1032 {mesh.program}"
+    mesh = Mesh(extra="[gateway]\nworkers = 1\nmax_connections = 800\n")
+    mesh.program = f"prlimit --nofile=464 {mesh.program}"  # one shard, with 200 connections to applications
     mesh.up().handle_with(serve_streams)
     upgrade = request_bytes("/socket", body=b"", method="GET", headers=WEBSOCKET)
     clients = hold(mesh, 130, upgrade)
@@ -143,6 +143,7 @@ def leave_answers_unread(mesh):
     return clients if any(is_refused() for _ in range(600)) else None
 
 
+@pytest.mark.several_shards
 def test_a_source_with_unread_downloads_may_still_pay():
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     clients = leave_answers_unread(mesh)
@@ -150,6 +151,7 @@ def test_a_source_with_unread_downloads_may_still_pay():
     assert mesh.client(HOG).ask_once().status == 200
 
 
+@pytest.mark.several_shards
 def test_one_source_cannot_fill_the_kernel_with_answers_that_it_does_not_take():
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     clients = leave_answers_unread(mesh)

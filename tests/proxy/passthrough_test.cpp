@@ -166,9 +166,11 @@ TEST_F(Passthrough, AReloadEndsItIfItsServiceIsRenamedOrMovedOrSpeaksHttp) {
 }
 
 TEST_F(Passthrough, ASourceThatLeavesTooMuchUnreadGetsNoNewConnectionUntilThatIsGone) {
-  proxy::wire::Setup small = setup();
-  small.set_most_socket_bytes(1);
-  rig.set_up(small);
+  const ipc::SharedMemory memory = proxy::Usage::make_memory();
+  proxy::Usage other_shard;
+  other_shard.join(UniqueFd(dup(memory.fd())), 1);
+  other_shard.add(proxy::Usage::kSocketBytes, proxy::SocketMemory::kBudget);
+  rig.with_server([&](proxy::Server& proxy) { proxy.join(UniqueFd(dup(memory.fd())), 0, 1); });
   const auto is_served = [&] {
     EXPECT_TRUE(eventually([&, before = rig.sweeps()] { return rig.sweeps() > before; }));
     const size_t asked = rig.queries().size();

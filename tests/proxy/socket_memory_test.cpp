@@ -22,14 +22,15 @@ class UnreadAnswers : public testing::Test {
   }
 
   /// The same, for a client that reads nothing.
-  Stream& fill(const IpAddress& source, std::uint64_t route = 0) {
+  Stream& fill(const IpAddress& source, std::uint64_t route = 0) { return fill(memory, source, route); }
+  Stream& fill(SocketMemory& at, const IpAddress& source, std::uint64_t route) {
     Stream& stream = connect();
     const int room = 100'000;
     setsockopt(stream.socket(), SOL_SOCKET, SO_SNDBUF, &room, sizeof room);
     const std::string part(10'000, 'x');
     for (std::string_view rest = part; stream.try_send(rest) == Io::done;) rest = part;
-    memory.watch(stream, SocketMemory::Peer::client, source, route);
-    memory.rest(stream);
+    at.watch(stream, SocketMemory::Peer::client, source, route);
+    at.rest(stream);
     return stream;
   }
 
@@ -45,7 +46,8 @@ class UnreadAnswers : public testing::Test {
   std::deque<Tcp::socket> clients;
   Poller poller;
   std::deque<Stream> sockets;
-  SocketMemory memory{4'000'000, 1'000'000};
+  Usage usage;
+  SocketMemory memory{usage, 4'000'000, 1'000'000};
   const IpAddress hog = IpAddress::from_v4(1);
   const IpAddress other = IpAddress::from_v4(2);
 };
@@ -78,6 +80,52 @@ TEST_F(UnreadAnswers, CostTheirSourceOnlyTheirRouteUntilItsOthersHoldMuchToo) {
   for (int route = 3; route < 25; ++route) fill(hog, route);
   memory.measure();
   EXPECT_FALSE(memory.admit(connect(), hog, 99));
+}
+
+class UnreadAnswersAtShards : public UnreadAnswers {
+ protected:
+  struct Shard {
+    Usage usage;
+    SocketMemory memory{usage, 4'000'000, 1'000'000};
+  };
+
+  UnreadAnswersAtShards() {
+    for (size_t i = 0; i < shards.size(); ++i) shards[i].usage.join(UniqueFd(dup(shared.fd())), i);
+  }
+
+  void hold(size_t shard, std::uint64_t route, int answers) {
+    for (int i = 0; i < answers; ++i) fill(shards[shard].memory, hog, route);
+    shards[shard].memory.measure();
+  }
+
+  size_t shards_admitting(const IpAddress& source, std::uint64_t route) {
+    return std::ranges::count_if(shards,
+                                 [&](Shard& it) { return it.memory.admit(connect(), source, route); });
+  }
+
+  const ipc::SharedMemory shared = Usage::make_memory();
+  std::array<Shard, 8> shards;
+};
+
+TEST_F(UnreadAnswersAtShards, MayAllLieAtOne) {
+  hold(0, 1, 6);
+  ASSERT_GT(shards[0].usage.total(Usage::kSocketBytes), 1'000'000);
+  EXPECT_EQ(shards_admitting(hog, 1), 8);
+}
+
+TEST_F(UnreadAnswersAtShards, AreAddedUpUntilTheirShardsAreReplaced) {
+  for (size_t shard = 1; shard < 8; ++shard) hold(shard, 1, 3);
+  hold(0, 2, 2);
+  EXPECT_EQ(shards_admitting(hog, 1), 0);
+  EXPECT_EQ(shards_admitting(hog, 2), 8);
+  EXPECT_EQ(shards_admitting(other, 1), 8);
+  for (size_t shard = 1; shard < 8; ++shard) Usage().join(UniqueFd(dup(shared.fd())), shard);
+  EXPECT_FALSE(shards[0].memory.has_too_much(hog));
+}
+
+TEST_F(UnreadAnswersAtShards, CostAllRoutesWhenTheyAreSpreadOverMany) {
+  for (std::uint64_t route = 0; route < 24; ++route) hold(route % 8, route, 1);
+  EXPECT_EQ(shards_admitting(hog, 99), 0);
 }
 
 // Segments behind a gap wake no worker, and so lie in an idle socket as these bytes do.

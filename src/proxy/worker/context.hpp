@@ -61,7 +61,7 @@ struct Context {
   Duration application_timeout{};
   Usage usage;
   BodyMemory bodies;
-  SocketMemory sockets{};
+  SocketMemory sockets{usage};
   absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source.
   FarRanges far_ranges{usage};
 };

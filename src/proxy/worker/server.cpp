@@ -87,7 +87,6 @@ void Server::wake_decided() {
 void Server::set_up(const wire::Setup& setup) {
   context_.idle_timeout = from_seconds(setup.idle_timeout_s());
   context_.application_timeout = from_seconds(setup.application_timeout_s());
-  if (setup.most_socket_bytes() > 0) context_.sockets.set_budget(setup.most_socket_bytes());
   context_.access_log.open(setup.access_log());
   set_up_hiding(setup);
   const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();

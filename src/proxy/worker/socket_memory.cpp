@@ -1,6 +1,15 @@
 #include "proxy/worker/socket_memory.hpp"
 
 namespace seawall::proxy {
+namespace {
+
+/// A source that holds less at a shard is left out of the gauges, so that few sources share one.
+constexpr size_t kNotable = 256 << 10;
+// Two sums that are kept beside those of a source's routes.
+constexpr std::uint64_t kAllRoutes = ~std::uint64_t{0};
+constexpr std::uint64_t kHeaviestRoute = kAllRoutes - 1;  // at each shard
+
+}  // namespace
 
 void SocketMemory::watch(Stream& stream, Peer peer, const IpAddress& source,
                          std::optional<std::uint64_t> route) {
@@ -9,8 +18,12 @@ void SocketMemory::watch(Stream& stream, Peer peer, const IpAddress& source,
 }
 
 bool SocketMemory::admit(Stream& stream, const IpAddress& source, std::uint64_t route) {
-  const auto hoarder = hoarders_.find(source);
-  if (hoarder != hoarders_.end() && hoarder->second.value_or(route) == route) return false;
+  if (has_too_much(source)) {
+    const auto held_on = [&](std::uint64_t some) { return usage_.total(usage_.socket_gauges(source, some)); };
+    const size_t all = held_on(kAllRoutes);
+    const size_t much = std::min(all / 2, least_share_ * usage_.workers);
+    if (held_on(route) >= much || all >= held_on(kHeaviestRoute) + much) return false;
+  }
   if (const auto found = sockets_.find(&stream); found != sockets_.end()) found->second.route = route;
   return true;
 }
@@ -19,30 +32,46 @@ void SocketMemory::rest(Stream& stream) {
   if (const auto found = sockets_.find(&stream); found != sockets_.end()) found->second.is_resting = true;
 }
 
-void SocketMemory::measure() {
+bool SocketMemory::has_too_much(const IpAddress& source) const {
+  const size_t all = usage_.total(Usage::kSocketBytes);
+  const size_t budget = budget_ * usage_.workers;
+  const size_t share = std::max(budget - std::min(all, budget), least_share_ * usage_.workers);
+  return all > share && usage_.total(usage_.socket_gauges(source, kAllRoutes)) > share;
+}
+
+SocketMemory::Gauges SocketMemory::tally() const {
   absl::flat_hash_map<IpAddress, size_t> by_source;
-  size_t all = 0;
-  absl::erase_if(sockets_, [&](auto& entry) {
-    const size_t bytes = entry.first->held_bytes();
-    if (bytes > 0) by_source[entry.second.source] += bytes;
-    entry.second.bytes = bytes;
-    all += bytes;
-    return bytes == 0 && entry.second.is_resting;
-  });
-  hoarders_.clear();
-  const size_t share = std::max(budget_ - std::min(all, budget_), least_share_);
-  for (const auto& [source, bytes] : by_source) {
-    if (bytes > share) hoarders_[source] = std::nullopt;
-  }
-  if (hoarders_.empty()) return;
-  absl::flat_hash_map<std::pair<IpAddress, std::uint64_t>, size_t> by_route;
+  std::int64_t all = 0;
   for (const auto& [stream, socket] : sockets_) {
-    if (has_too_much(socket.source)) by_route[{socket.source, socket.route}] += socket.bytes;
+    if (socket.bytes > 0) by_source[socket.source] += socket.bytes;
+    all += socket.bytes;
   }
-  for (const auto& [line, bytes] : by_route) {
-    const auto& [source, route] = line;
-    if (by_source[source] - bytes < std::min(bytes, least_share_)) hoarders_[source] = route;
+  absl::flat_hash_map<IpAddress, absl::flat_hash_map<std::uint64_t, size_t>> by_route;
+  for (const auto& [stream, socket] : sockets_) {
+    if (socket.bytes == 0 || by_source[socket.source] < kNotable) continue;
+    auto& routes = by_route[socket.source];
+    const size_t on_route = routes[socket.route] += socket.bytes;
+    routes[kAllRoutes] += socket.bytes;
+    size_t& heaviest = routes[kHeaviestRoute];
+    heaviest = std::max(heaviest, on_route);
   }
+  Gauges gauges{{Usage::kSocketBytes, all}};
+  for (const auto& [source, routes] : by_route) {
+    for (const auto& [route, bytes] : routes) {
+      for (const Usage::Gauge gauge : usage_.socket_gauges(source, route)) gauges[gauge] += bytes;
+    }
+  }
+  return gauges;
+}
+
+void SocketMemory::measure() {
+  absl::erase_if(sockets_, [](auto& entry) {
+    entry.second.bytes = entry.first->held_bytes();
+    return entry.second.bytes == 0 && entry.second.is_resting;
+  });
+  Gauges changes = tally();
+  for (const auto& [gauge, bytes] : std::exchange(told_, changes)) changes[gauge] -= bytes;
+  for (const auto& [gauge, bytes] : changes) usage_.add(gauge, bytes);
   // An application's socket grows only while its client reads quickly.
   for (auto& [stream, socket] : sockets_) {
     if (socket.peer != Peer::client || !has_too_much(socket.source) ||

@@ -1,6 +1,6 @@
-// The kernel's buffers that a shard's sources hold: answers that they have yet to take, in their own sockets
-// and in those to applications, and what they have sent ahead. Each socket may grow to megabytes, out of one
-// stock for the whole host.
+// The kernel's buffers that sources hold: answers that they have yet to take, in their own sockets and in
+// those to applications, and what they have sent ahead. Each socket may grow to megabytes, out of one stock
+// for the whole host. So each shard measures its own, and judges by what all have measured.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -8,16 +8,18 @@
 #include <optional>
 
 #include "proxy/io/stream.hpp"
+#include "proxy/worker/usage.hpp"
 
 namespace seawall::proxy {
 
 class SocketMemory {
  public:
-  /// A source has too much once it holds more than is left of `budget`, and more than `least_share`.
-  explicit SocketMemory(size_t budget = size_t{512} << 20, size_t least_share = size_t{16} << 20)
-      : budget_(budget), least_share_(least_share) {}
+  static constexpr size_t kBudget = size_t{512} << 20;
 
-  void set_budget(size_t budget) { budget_ = budget; }
+  /// A source has too much once it holds more than is left of `budget`, and more than `least_share`. Both are
+  /// for each worker.
+  explicit SocketMemory(Usage& usage, size_t budget = kBudget, size_t least_share = size_t{16} << 20)
+      : usage_(usage), budget_(budget), least_share_(least_share) {}
 
   enum class Peer : std::uint8_t { client, application };
 
@@ -35,7 +37,7 @@ class SocketMemory {
   /// Asks each transport. The client sockets of a source that has too much keep small buffers from then on.
   void measure();
   /// As last measured.
-  [[nodiscard]] bool has_too_much(const IpAddress& source) const { return hoarders_.contains(source); }
+  [[nodiscard]] bool has_too_much(const IpAddress& source) const;
 
  private:
   struct Socket {
@@ -47,11 +49,16 @@ class SocketMemory {
     bool is_narrowed = false;
   };
 
+  using Gauges = absl::flat_hash_map<Usage::Gauge, std::int64_t>;
+
+  /// This shard's part of each gauge, from the last measurements.
+  [[nodiscard]] Gauges tally() const;
+
+  Usage& usage_;
   size_t budget_;
   size_t least_share_;
   absl::flat_hash_map<Stream*, Socket> sockets_;
-  /// With the one route that each is refused, unless it is refused all.
-  absl::flat_hash_map<IpAddress, std::optional<std::uint64_t>> hoarders_;
+  Gauges told_;
 };
 
 }  // namespace seawall::proxy

@@ -42,20 +42,14 @@ bool Usage::try_take(Gauge gauge, size_t most) {
   return false;
 }
 
-std::array<Usage::Gauge, 2> Usage::gauges_of(const IpAddress& source) const {
-  std::uint64_t hash = table_->seed;
+Usage::Pair Usage::gauges_of(Gauge first, const IpAddress& source, std::uint64_t route) const {
+  std::uint64_t hash = Random(table_->seed ^ route)();
   for (const std::uint8_t byte : source.bytes()) hash = Random(hash ^ byte)();
-  return {kFirstOfSources + hash % kSourceGauges,
-          kFirstOfSources + kSourceGauges + (hash >> 32) % kSourceGauges};
+  return {first + hash % kSourceGauges, first + kSourceGauges + (hash >> 32) % kSourceGauges};
 }
 
 void Usage::add(const IpAddress& source, std::int64_t bytes) {
-  for (const Gauge gauge : gauges_of(source)) add(gauge, bytes);
-}
-
-size_t Usage::total(const IpAddress& source) const {
-  const auto [first, second] = gauges_of(source);
-  return std::min(total(first), total(second));
+  for (const Gauge gauge : gauges_of(kFirstOfBodies, source)) add(gauge, bytes);
 }
 
 }  // namespace seawall::proxy

@@ -21,6 +21,9 @@ class Usage {
   static constexpr Gauge kBytesInReserve = 1;
   static constexpr Gauge kLastRoom = 2;   ///< See DecoderMemory::follow().
   static constexpr Gauge kFarRanges = 3;  ///< Those that are reading through a body to reach their start.
+  static constexpr Gauge kSocketBytes = 4;
+  /// What is counted by source goes on two gauges, of which the smaller rarely includes another's.
+  using Pair = std::array<Gauge, 2>;
 
   /// For the supervisor, which gives its fd() to each shard.
   static ipc::SharedMemory make_memory();
@@ -35,9 +38,16 @@ class Usage {
   /// Adds one unless that makes more than `most`. Two shards that want the last one together may both fail.
   bool try_take(Gauge gauge, size_t most);
 
-  /// The bytes of a source's large bodies. Rarely, they include another's.
+  /// The bytes of a source's large bodies.
   void add(const IpAddress& source, std::int64_t bytes);
-  [[nodiscard]] size_t total(const IpAddress& source) const;
+  [[nodiscard]] size_t total(const IpAddress& source) const {
+    return total(gauges_of(kFirstOfBodies, source));
+  }
+
+  [[nodiscard]] Pair socket_gauges(const IpAddress& source, std::uint64_t route) const {
+    return gauges_of(kFirstOfSockets, source, route);
+  }
+  [[nodiscard]] size_t total(Pair pair) const { return std::min(total(pair[0]), total(pair[1])); }
 
   [[nodiscard]] size_t shards() const { return table_->shards; }
 
@@ -45,17 +55,18 @@ class Usage {
   size_t workers = 1;
 
  private:
-  static constexpr Gauge kFirstOfSources = 4;
   static constexpr size_t kSourceGauges = 1024;  // in each of two tables
+  static constexpr Gauge kFirstOfBodies = 5;
+  static constexpr Gauge kFirstOfSockets = kFirstOfBodies + 2 * kSourceGauges;
 
   struct Table {
     std::atomic<std::uint64_t> seed;  // so that outsiders cannot work out which sources share gauges
     std::atomic<size_t> shards;
-    std::array<std::array<std::atomic<std::int64_t>, ipc::kMostShards>, kFirstOfSources + 2 * kSourceGauges>
+    std::array<std::array<std::atomic<std::int64_t>, ipc::kMostShards>, kFirstOfSockets + 2 * kSourceGauges>
         gauges;
   };
 
-  [[nodiscard]] std::array<Gauge, 2> gauges_of(const IpAddress& source) const;
+  [[nodiscard]] Pair gauges_of(Gauge first, const IpAddress& source, std::uint64_t route = 0) const;
 
   std::optional<ipc::SharedMemory> memory_;
   Table* table_ = nullptr;
