@@ -6,9 +6,11 @@
 #include "cli/check_ledger.hpp"
 #include "cli/commands.hpp"
 #include "filter/preflight.hpp"
+#include "gateway/supervisor/resolver.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "identity/profile.hpp"
 #include "ledger/keyring.hpp"
+#include "proxy/hiding/exposure.hpp"
 #include "proxy/tls/certificates.hpp"
 
 namespace seawall::cli {
@@ -69,10 +71,17 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
                             : Finding{Level::ok, service.name, text};
 }
 
-Finding check_name(const config::MeshConfig& mesh, const std::string& service, const std::string& name) {
+Finding check_name(const config::MeshConfig& mesh, const config::Origin& origin, const std::string& service,
+                   const std::string& name) {
   try {
     const std::set<IpAddress> addresses = gateway::look_up(name);
     gateway::require_outside(mesh.prefixes, name, addresses);
+    const auto exposes = [&](const IpAddress& address) { return proxy::exposes(origin, address); };
+    if (const auto exposed = std::ranges::find_if(addresses, exposes); exposed != addresses.end()) {
+      return {std::ranges::all_of(addresses, exposes) ? Level::error : Level::warning, service,
+              fmt::format("{} has the public address {}, which gets no requests", name, exposed->to_string()),
+              proxy::explain_exposure(*exposed)};
+    }
     return {Level::ok, service, fmt::format("{} is at {}", name, gateway::to_string(addresses))};
   } catch (const Error& error) {
     return {Level::error, service, error.what(),
@@ -145,7 +154,7 @@ std::vector<Finding> check_machine(const Context& context) {
     add({check_service(profile, service)});
     for (const config::Application& application : origin.applications.at(service.name)) {
       if (const auto* name = std::get_if<std::string>(&application.host))
-        add({check_name(mesh, service.name, *name)});
+        add({check_name(mesh, origin, service.name, *name)});
     }
   }
   return findings;

@@ -5,30 +5,19 @@
 #include "identity/profile.hpp"
 #include "identity/provision.hpp"
 #include "ledger/keyring.hpp"
-#include "proxy/hiding/hider.hpp"
+#include "proxy/hiding/exposure.hpp"
 
 namespace seawall::cli {
 namespace {
 
-bool is_public(IpAddress address) {
-  if (Prefix::parse("::ffff:0:0/96").value().contains(address))
-    address = IpAddress::from_bytes(address.bytes().last(4));
-  const bool is_this_host = std::ranges::max(address.bytes()) == 0;
-  return !is_this_host && !proxy::is_private(address);
-}
-
-/// No search of answers finds every form of an address, so an application should have none worth finding.
+/// Gateways check what names resolve to.
 void check_applications_are_private(const config::Origin& origin) {
   for (const auto& [service, applications] : origin.applications) {
-    for (const auto& [host, port] : applications) {
-      if (!std::holds_alternative<IpAddress>(host)) continue;
-      const auto& address = std::get<IpAddress>(host);
-      if (!is_public(address) || std::ranges::count(origin.public_applications, address) > 0) continue;
-      throw InputError(
-          "the origin {0} has an application of {1} at the public address {2}. An answer could give it away, "
-          "and it could then be flooded directly. Move it to a private address, or accept that risk with "
-          "public_applications = [\"{2}\"] in that [[origin]]",
-          origin.name, service, address.to_string());
+    for (const config::Application& application : applications) {
+      const auto* address = std::get_if<IpAddress>(&application.host);
+      if (address == nullptr || !proxy::exposes(origin, *address)) continue;
+      throw InputError("the origin {} has an application of {} at the public address {}. {}", origin.name,
+                       service, address->to_string(), proxy::explain_exposure(*address));
     }
   }
 }

@@ -9,6 +9,7 @@
 
 #include "base/asio_address.hpp"
 #include "base/error.hpp"
+#include "proxy/hiding/exposure.hpp"
 
 namespace seawall::gateway {
 
@@ -38,21 +39,23 @@ std::string to_string(const std::set<IpAddress>& addresses) {
 }
 
 void Resolver::configure(const config::MeshConfig& mesh, config::NodeId gateway, Instant now) {
-  const std::string& origin = mesh.find_gateway(gateway)->origin;
+  origin_ = *mesh.find_origin(mesh.find_gateway(gateway)->origin);
   announced_ = mesh.prefixes;
   std::map<std::string, bool> wanted;
   for (const config::Origin& each : mesh.origins) {
     for (const auto& [service, applications] : each.applications) {
       for (const config::Application& application : applications) {
         if (const auto* name = std::get_if<std::string>(&application.host))
-          wanted[*name] |= each.name == origin;
+          wanted[*name] |= each.name == origin_.name;
       }
     }
   }
   std::erase_if(names_, [&](const auto& entry) { return !wanted.contains(entry.first); });
   for (const auto& [text, is_own] : wanted) {
-    names_[text].is_own = is_own;
-    names_[text].due = now;
+    Name& name = names_[text];
+    name.is_own = is_own;
+    name.due = now;
+    if (is_own) std::erase_if(name.addresses, std::bind_front(proxy::exposes, std::cref(origin_)));
   }
 }
 
@@ -68,6 +71,7 @@ bool Resolver::poll(Instant now) {
       std::thread(std::move(task), text).detach();
     }
     for (const IpAddress& address : name.addresses) last_seen_[address] = now;
+    for (const IpAddress& address : name.left_out) last_seen_[address] = now;
   }
   const size_t forgotten =
       std::erase_if(last_seen_, [&](const auto& seen) { return now - seen.second > kMemory; });
@@ -85,10 +89,24 @@ bool Resolver::collect(const std::string& text, Name& name) {
     return false;
   }
   name.resolves = true;
-  if (found == name.addresses) return false;
+  const bool leaves_others_out = leave_out_exposed(text, name, found);
+  if (found.empty() || found == name.addresses) return leaves_others_out;
   name.addresses = std::move(found);
   spdlog::info("{} is at {}", text, to_string(name.addresses));
   return true;
+}
+
+bool Resolver::leave_out_exposed(const std::string& text, Name& name, std::set<IpAddress>& found) const {
+  const std::set<IpAddress> before = std::exchange(name.left_out, {});
+  for (const IpAddress& address : found) {
+    if (!name.is_own || !proxy::exposes(origin_, address)) continue;
+    name.left_out.insert(address);
+    if (before.contains(address)) continue;
+    spdlog::warn("{} has the public address {}, which gets no requests. {}", text, address.to_string(),
+                 proxy::explain_exposure(address));
+  }
+  for (const IpAddress& address : name.left_out) found.erase(address);
+  return name.left_out != before;
 }
 
 bool Resolver::is_starting() const {

@@ -38,9 +38,9 @@ class Resolver {
   /// Whether the first look-up of one of this origin's names is still under way.
   [[nodiscard]] bool is_starting() const;
 
-  /// From the last look-up that succeeded.
+  /// From the last look-up that gave any. Those that would expose this origin are left out.
   [[nodiscard]] std::set<IpAddress> addresses(const config::Application& application) const;
-  /// All that any name has, or had within kMemory.
+  /// All that any name has, or had within kMemory, even if they were left out.
   [[nodiscard]] std::vector<IpAddress> recent() const;
 
  private:
@@ -48,13 +48,17 @@ class Resolver {
     bool is_own = false;
     std::optional<bool> resolves;  // as of the last look-up
     std::set<IpAddress> addresses;
+    std::set<IpAddress> left_out;
     Instant due;
     std::future<std::set<IpAddress>> answer;
   };
 
   bool collect(const std::string& text, Name& name);
+  /// Moves those of `found` that would expose this origin to `left_out`. True if that has changed.
+  bool leave_out_exposed(const std::string& text, Name& name, std::set<IpAddress>& found) const;
 
   LookUp look_up_;
+  config::Origin origin_;
   std::vector<Prefix> announced_;
   std::map<std::string, Name> names_;
   std::map<IpAddress, Instant> last_seen_;
