@@ -44,7 +44,8 @@ void Transport::dial_missing_peers(Instant now) {
                                    .held_session = held == nullptr ? SessionId{} : held->agreement.session,
                                    .peer = member->id,
                                    .own_run = run_,
-                                   .own_dialect = dialect_, .listener = member->address};
+                                   .own_dialect = dialect_,
+                                   .listener = member->address};
       attempt =
           attempts_.emplace(terms.session, Attempt{{profile_, Handshake::Side::dialler, terms}, now}).first;
     }
@@ -79,8 +80,11 @@ Transport::Attempt* Transport::accept(const Flight& hello, Instant now) {
   // none in time, lose its sessions, and be dialled by everyone again.
   if (lane_.input_lag(now) > kPingInterval && now - last_accepted_ < kHelloGapWhenBehind) return nullptr;
   last_accepted_ = now;
-  const Handshake::Terms terms{
-      .session = {hello.header.session}, .peer = from, .own_run = run_, .own_dialect = dialect_, .listener = own_address_};
+  const Handshake::Terms terms{.session = {hello.header.session},
+                               .peer = from,
+                               .own_run = run_,
+                               .own_dialect = dialect_,
+                               .listener = own_address_};
   return &attempts_.emplace(terms.session, Attempt{{profile_, Handshake::Side::listener, terms}, now})
               .first->second;
 }

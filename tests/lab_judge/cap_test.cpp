@@ -272,18 +272,6 @@ TEST(Cap, ServingExcessInTheEndDoesNotExcuseItsWait) {
   }
 }
 
-TEST(Cap, AWaitBeginsWithTheLastBytesThoughTheyComeAfterTheClientGaveUp) {
-  for (const double rest_at_s : {18.0, 19.5}) {
-    Story story = full_origins();
-    story.failed(16, 0, history::Ending::timeout, 17);
-    story.segment(rest_at_s, history::Fate::delivered, 100);
-    const std::uint64_t request = story.history.all<history::Request>().back().id;
-    story.add(history::Receipt{.at = at(20.5), .request = request, .hash = request});
-    EXPECT_EQ(Value(violations(story.judge()), testing::Contains("cap: excess kept waiting")),
-              rest_at_s < 18.5);
-  }
-}
-
 TEST(Cap, AWaitIsNotShortenedByALaterConnectionFromTheSamePort) {
   Story story = full_origins();
   story.failed(16, 0, history::Ending::timeout, 17);

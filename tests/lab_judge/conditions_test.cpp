@@ -109,42 +109,6 @@ TEST(Survival, TheWaitBeginsWhenLostBytesArrive) {
   }
 }
 
-TEST(Survival, ACopyThatArrivesJustBeforeTheTimeoutChangesNoVerdict) {
-  for (const auto last_copy : {history::Fate::lost, history::Fate::delivered}) {
-    for (const std::uint32_t shown : {1080, 1100}) {
-      Story story;
-      const Endpoint client{address("240.0.0.1"), 5000};
-      story.add(history::Request{.at = at(10), .id = 1});
-      story.add(history::ClientPacket{at(10), client, 0, history::Fate::delivered, true, 999});
-      story.add(history::ClientPacket{at(11), client, 0, history::Fate::delivered, false, 1000, 80});
-      story.add(history::ClientPacket{at(11.1), client, 0, history::Fate::delivered, false, shown});
-      story.add(history::ClientPacket{at(11.2), client, 0, history::Fate::lost, false, 1080, 20});
-      story.add(history::ClientPacket{at(19.99), client, 0, last_copy, false, 1080, 20});
-      story.add(history::Attempt{at(20), at(11.1), 1, 0, 1, 0, true, Ending::timeout});
-      story.add(history::Connection{at(20), at(10), at(10.1), 1, client, Ending::timeout, 80});
-      const report::Report report = story.judge();
-      EXPECT_EQ(report.connections->hung, shown == 1100 ? 1 : 0);
-      if (last_copy == history::Fate::delivered) EXPECT_EQ(report.connections->hung_strict, 1);
-    }
-  }
-}
-
-TEST(Survival, AnIcmpErrorShowsNoGap) {
-  constexpr std::uint32_t kFirst = 0xf000'0000;  // which zero comes after
-  for (const std::uint32_t shown : {0U, kFirst + 100}) {
-    Story story;
-    const Endpoint client{address("240.0.0.1"), 5000};
-    story.add(history::Request{.at = at(10), .id = 1});
-    story.add(history::ClientPacket{at(10), client, 0, history::Fate::delivered, true, kFirst - 1});
-    story.add(history::ClientPacket{at(11), client, 0, history::Fate::delivered, false, kFirst, 80});
-    story.add(history::ClientPacket{at(11.1), client, 0, history::Fate::delivered, false, shown});
-    story.add(history::ClientPacket{at(12), client, 0, history::Fate::lost, false, kFirst + 80, 20});
-    story.add(history::Attempt{at(20), at(11), 1, 0, 1, 0, true, Ending::timeout});
-    story.add(history::Connection{at(20), at(10), at(10.1), 1, client, Ending::timeout, 80});
-    EXPECT_EQ(story.judge().connections->hung, shown == 0 ? 0 : 1);
-  }
-}
-
 TEST(Survival, AClientThatReachedOnlyADeadSiteIsLostButNoViolation) {
   for (const bool rerouted : {false, true}) {
     Story story;

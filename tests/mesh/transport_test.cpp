@@ -207,10 +207,10 @@ TEST_F(TransportTest, AStrangerWhoReplaysAHelloGetsNoAnswer) {
   const Endpoint stranger = Endpoint::parse("192.0.2.66:4000").value();
   std::vector<Endpoint> answered;
   const Lane::Shell shell{.transmit =
-                                     [&](const Endpoint& to, ByteView) {
-                                       if (to.port == 4000) answered.push_back(to);
-                                     },
-                                 .request_poll = [] {}};
+                              [&](const Endpoint& to, ByteView) {
+                                if (to.port == 4000) answered.push_back(to);
+                              },
+                          .request_poll = [] {}};
 
   Transport gateway(profile, {}, shell);
   gateway.main_lane().receive(site, hello, network.now);

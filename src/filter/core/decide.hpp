@@ -57,9 +57,9 @@ class Judge {
       return verdict;
     const Decider decider = find_decider(memory_, seen_.source, [this] { return facts_of(frame_, seen_); });
     // It may draw a reset, which counts among the answers that a forger can aim at one network.
-    decision_.is_shown =
-        is_stray && (ruling_of(decider) == Ruling::none || ruling_of(decider) == Ruling::allow) &&
-        admits(Limit::syns, network_of(seen_.source), state().policy.syn_rate);
+    decision_.is_shown = is_stray &&
+                         (ruling_of(decider) == Ruling::none || ruling_of(decider) == Ruling::allow) &&
+                         admits(Limit::syns, network_of(seen_.source), state().policy.syn_rate);
     if (!is_wanted) return verdict;
 
     decision_.time_ns = memory_.now_ns();

@@ -196,7 +196,7 @@ struct alignas(64) Scratch {
   uint64_t recent_handshakes[1U << kRecentHandshakeBits];
   MeterSet meters[kMeterTables][1U << kMeterSetBits];
   CountCell counts[1U << kCountCellBits];
-  uint64_t strays;  ///< A meter.
+  uint64_t strays;             ///< A meter.
   uint64_t uncounted_packets;  ///< They matched a count rule for which no cell was free.
 };
 

@@ -28,7 +28,9 @@ class Tables {
     store(state().answer_until_ns, to_nanoseconds(for_syns));
     store(state().serve_until_ns, to_nanoseconds(deadline));
   }
-  [[nodiscard]] bool is_serving(Instant now) const { return to_nanoseconds(now) < load(state().serve_until_ns); }
+  [[nodiscard]] bool is_serving(Instant now) const {
+    return to_nanoseconds(now) < load(state().serve_until_ns);
+  }
 
   void halve_source_limit(uint32_t times) { store(state().source_halvings, times); }
 
