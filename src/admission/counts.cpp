@@ -44,10 +44,11 @@ void Counts::remove(ShardIndex shard) {
   for (Gauge gauge = 0; gauge < kGauges; ++gauge) add(shard, gauge, -parts_[shard][gauge]);
 }
 
-bool Counts::has_room(Gauge gauge, std::uint64_t source, double most) const {
+bool Counts::has_room(Gauge gauge, std::uint64_t source, double most, bool is_counted) const {
   constexpr int kHeldForEachFree = 8;
-  const int left_free = (*this)[part_of(gauge, source)] / kHeldForEachFree;
-  return (*this)[gauge] + 1 + left_free <= std::ceil(most);
+  const int itself = is_counted ? 1 : 0;
+  const int left_free = ((*this)[part_of(gauge, source)] - itself) / kHeldForEachFree;
+  return (*this)[gauge] - itself + 1 + left_free <= std::ceil(most);
 }
 
 }  // namespace seawall::admission

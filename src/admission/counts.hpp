@@ -14,6 +14,10 @@ using ShardIndex = std::uint8_t;
 /// The supervisor's process has a Shard too, for its health checks and the permits that it inherits.
 constexpr ShardIndex kSupervisorsShard = 255;
 
+/// Shards go on for this long without their supervisor. Soon after, the other nodes may forget its stake and
+/// give its share to another gateway.
+constexpr Duration kShareOutlastsSupervisor = 9s;
+
 /// Zeroed memory is its initial state.
 class Counts {
  public:
@@ -67,14 +71,17 @@ class Counts {
     add(shard, gauge, amount);
     add(shard, part_of(gauge, holder), amount);
   }
-  /// For a shard that has died. Its unread permits come free, so first take others for those that it has
-  /// sent.
+  /// These two are for a shard that has died. Its unread permits come free, so first take as many others.
+  [[nodiscard]] int left_unread_by(ShardIndex shard) const { return parts_[shard][kUnread]; }
   void remove(ShardIndex shard);
 
-  /// Whether a gauge may grow by one. The more a source holds, the more it must leave free for the others.
-  [[nodiscard]] bool has_room(Gauge gauge, std::uint64_t source, double most) const;
+  /// Whether a gauge has room for one of a source's, which it may count already. The more a source holds, the
+  /// more it must leave free for the others.
+  [[nodiscard]] bool has_room(Gauge gauge, std::uint64_t source, double most, bool is_counted = false) const;
   [[nodiscard]] int permits(Instant now) const {
-    return now < limit.until.load() ? limit.permits : limit.own;
+    const Instant until = limit.until;
+    if (now < until) return limit.permits;
+    return now < until + kShareOutlastsSupervisor ? limit.own.load() : 0;
   }
   /// The waiting requests that are lighter than `weight`.
   [[nodiscard]] int waiting_below(Weight weight) const {

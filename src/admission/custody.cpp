@@ -29,15 +29,19 @@ void Custody::handle(ShardIndex shard, const Note& note) {
 void Custody::on_shard_exit(ShardIndex shard) {
   // Its connections stay listed for as long as any of its permits is held.
   const auto unconfirmed = std::make_shared<Unconfirmed>(std::exchange(unconfirmed_[shard], {}));
+  int unsent = counts_.left_unread_by(shard);
   for (size_t number = 0; number < Counts::kApplications; ++number) {
     Counts::Sent& sent = counts_.sent[shard][number];
     if (sent.unread <= 0) continue;
+    unsent -= sent.unread;
     for (const SharedPermit& permit : take(sent.service % Counts::kServices, sent.unread.exchange(0))) {
       handlers_.on_orphaned(
           std::make_shared<std::pair<SharedPermit, SharedPermit>>(permit, unconfirmed),
           [&](const Endpoint& application) { return counts_.number_of(application) == number; });
     }
   }
+  // The rest cool from now on, since a passthrough connection counts before anything is sent on it.
+  inherit(std::max(unsent, 0));
   unread_file_.clear_shard(shard);
 }
 

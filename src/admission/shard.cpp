@@ -230,11 +230,11 @@ std::optional<Kind> Shard::obstacle(const Request& request, bool has_permit) con
     return Kind::no_application;
   const double places = terms(request.service).max_in_flight;
   if (!counts_.has_room(Counts::in_flight_for(request.service), request.source.value,
-                        request.kind == Request::Kind::brief ? places : kLastingShare * places))
+                        request.kind == Request::Kind::brief ? places : kLastingShare * places, has_permit))
     return Kind::busy;
   if (request.kind == Request::Kind::upload &&
       !counts_.has_room(Counts::kUploads, request.source.value,
-                        std::max(kUploadShare * counts_.limit.own, 1.0)))
+                        std::max(kUploadShare * counts_.limit.own, 1.0), has_permit))
     return Kind::busy;
   return std::nullopt;
 }
@@ -332,18 +332,19 @@ void Shard::count_held_back(int change) {
 }
 
 Decision Shard::grant(const Request& request, Weight weight, Instant now) {
+  count_in_flight(request, 1);  // before it looks, so that of two shards one sees the other
   std::optional<Kind> refusal = obstacle(request, true);
   const double max_rps = terms(request.service).max_rps;
   if (!refusal && max_rps > 0 && !counts_.rates[request.service].take(1, weight, max_rps, now))
     refusal = past_rate(request, weight);
   if (refusal) {
+    count_in_flight(request, -1);
     return_unused(request);
     return bar(request, weight, *refusal);
   }
   const Duration pace = from_seconds(1 / (kPace * std::max(counts_.permits(now), 1)));
   counts_.paced_until =
       std::min(std::max(counts_.paced_until.load(), now) + pace, now + 3 * bunch_for(counts_.permits(now)));
-  count_in_flight(request, 1);
   ++counters_.granted;
   return {.weight = weight, .move_client = !request.guest && count_served(request)};
 }

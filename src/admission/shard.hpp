@@ -95,7 +95,7 @@ class Shard {
   };
   /// Needs a waiter.
   [[nodiscard]] Turn next_turn(Instant now) const;
-  /// What keeps a request from running here, even with a permit.
+  /// What keeps a request from running here, even with a permit. One that has its permit has its place too.
   [[nodiscard]] std::optional<Decision::Kind> obstacle(const Request& request, bool has_permit) const;
   /// The reason for turning one away that is past its service's `max_rps`.
   [[nodiscard]] Decision::Kind past_rate(const Request& request, Weight weight) const;

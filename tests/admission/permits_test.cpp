@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "admission/stakes.hpp"
 #include "tests/admission/origins.hpp"
 
 namespace seawall::admission {
@@ -116,6 +117,54 @@ TEST(DeadShard, KeepsItsUnreadPermitsUntilTheApplicationReads) {
   }
   EXPECT_EQ(origins.peak_receipts(0), 100);
   EXPECT_GT(tally->granted, 400);
+}
+
+TEST(FrozenSupervisor, LeavesItsShardsTheirShareOnlyWhileNoOtherGatewayCanBeGivenIt) {
+  Origins origins({.shards = 2});
+  origins.gateways[0]->dead = true;
+  const auto early = origins.offer(0, 50, 5s);
+  origins.time.run_for(kStakeMemory - 2 * kStartDelay);
+  const auto late = origins.offer(0, 50, 5s);
+  origins.time.run_for(10s);
+  EXPECT_GT(early->granted, 0);
+  EXPECT_EQ(early->refused, 0);
+  EXPECT_EQ(late->granted, 0);
+  EXPECT_GT(late->refused, 0);
+}
+
+TEST(ShardsThatRace, KeepToMaxInFlight) {
+  Origins origins({.cap = 1'000'000, .shards = 2, .configure = [](auto& config) {
+                     config.gateway.services["payments"].max_in_flight = 1;
+                   }});
+  const Instant now = origins.time.now();
+  std::atomic<int> in_flight = 0;
+  std::atomic<int> granted = 0;
+  std::atomic<int> overlaps = 0;
+  const auto work = [&](size_t index) {
+    Shard& shard = origins.gateways[0]->shards[index].shard;
+    const auto on_decision = [&](Decision decision) {
+      if (decision.is_refusal()) return;
+      ++granted;
+      overlaps += ++in_flight - 1;
+      shard.return_unused({});
+      --in_flight;
+      shard.finish({});
+    };
+    for (int turn = 0; turn < 200'000; ++turn) shard.request({}, {.deadline = now + 1s}, on_decision, now);
+  };
+  {
+    const std::jthread first(work, 0);
+    const std::jthread second(work, 1);
+  }
+  EXPECT_GT(granted, 0);
+  EXPECT_EQ(overlaps, 0);
+}
+
+TEST(AfterALongCalm, ARateThatHadDecayedComesBack) {
+  Bucket bucket;
+  const Instant now(1h);
+  ASSERT_TRUE(bucket.take(1, 0, 1e-9, now));
+  EXPECT_TRUE(bucket.take(1, 0, 100, now + 1min));
 }
 
 TEST(PermitPool, LosesNoPermitToThreadsThatRace) {

@@ -1,5 +1,7 @@
 """The cap behind real servers: never exceeded in any second, and used where the server confirms what it reads."""
 import bisect
+import os
+import signal
 import statistics
 import threading
 import time
@@ -149,6 +151,30 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_
         server.thaw()
     assert fullest_second() <= CAP
     require(until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), "permits stayed held")
+
+
+@pytest.mark.parametrize("frozen", ["process", "server"])
+@pytest.mark.parametrize("then_supervisor", [False, True])
+def test_the_cap_holds_when_shards_die_one_by_one_beside_a_frozen_server(frozen, then_supervisor):
+    mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081) if frozen == "server" else (8080,))],
+                extra="[gateway]\nworkers = 4\n[gateway.service.payments]\nexpect_continue = true\n")
+    server, _ = Server("threads" if frozen == "server" else "forked"), Server("threads", 8081)
+    mesh.up()
+    with excess_demand(20):
+        time.sleep(3)
+        server.freeze()
+        time.sleep(2)
+        for shard in mesh.workers("a1"):
+            os.kill(shard, signal.SIGKILL)
+            time.sleep(0.5)
+        if then_supervisor:
+            mesh.processes["a1"].kill()
+            mesh.processes["a1"].wait()
+            mesh.start("a1")
+        time.sleep(10)
+        server.thaw()
+    assert fullest_second() <= CAP
+    assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20)
 
 
 @pytest.mark.parametrize("reboots", [False, True])

@@ -1,4 +1,5 @@
 """Who is refused, and when: limits that must hold, and refusals that are needless or late."""
+import contextlib
 import signal
 import socket
 import threading
@@ -10,7 +11,7 @@ from rig.client import Pool, request_bytes, tally, tls_context
 from rig.mesh import Mesh, Service
 from rig.network import drop
 from rig.open_bug import excused_if
-from rig.shell import background, now, paced, require, together, until
+from rig.shell import background, inside, now, paced, require, together, until
 
 
 def refused_share(answers):
@@ -137,6 +138,45 @@ def test_max_in_flight_holds_when_a_service_is_added_above():
     time.sleep(1)
     rush()
     assert max(receipt.in_flight for receipt in mesh.receipts) <= 4
+
+
+def greet(server):
+    while True:
+        with contextlib.suppress(OSError), server.accept()[0] as connection:
+            connection.sendall(b"hello")
+
+
+@pytest.mark.several_shards
+@pytest.mark.parametrize("flood", ["keep_alive", "newcomers", "in_flight", "passthrough"])
+def test_a_flood_past_one_services_limit_shuts_out_no_client_of_the_others(flood):
+    """It asks for twice the cap, from addresses that each look like a client. Its service may have a quarter of the cap."""
+    limit = "max_in_flight = 3" if flood == "in_flight" else "max_rps = 30"
+    mesh = Mesh({"a": ["a1", "a2"]}, cap=120, own_applications=True,
+                services=[Service(), Service("checkout", 81, (8081,)), Service("bank", 8583, (8583,), lines='protocol = "tcp"'),
+                          Service("files", 22, (8583,), lines='protocol = "tcp"')],
+                extra=f"[gateway.service.checkout]\n{limit}\n[gateway.service.files]\nmax_rps = 30\n")
+    mesh.start_application(port=8080)
+    mesh.start_application(port=8081)
+    with inside("app-a"):
+        background(greet, socket.create_server(("", 8583), backlog=1024))
+    mesh.up()
+
+    def is_greeted(port):
+        with contextlib.suppress(OSError), mesh.client(port=port).connect() as connection:
+            return connection.recv(5) == b"hello"
+        return False
+    bots = [Pool(port=81) for _ in range(480)]
+
+    def attack(n):
+        if flood == "passthrough":
+            return is_greeted(22)
+        ask = mesh.client(port=81).ask_once if flood == "newcomers" else bots[n % len(bots)].ask
+        return ask("/tokens?delay=0.1").status == 200
+    served, payments, links = together(lambda load: paced(load[0], 10, load[1]),
+                                       [(240, attack), (20, lambda _: mesh.ask()), (5, lambda _: is_greeted(8583))])
+    assert tally(payments) == {"200": 200}
+    assert sum(links) == 50
+    assert 150 <= sum(served) <= 30 * 12
 
 
 def test_slow_uploads_leave_the_cap_to_others():
