@@ -511,14 +511,12 @@ std::optional<Instant> Shard::next_wake(Instant now) const {
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
     earliest = std::min(earliest, deadline(queue_.front(weight), now));
   Instant turn = turn_of(overdue_.size() > 0 ? 0 : next_turn(now).rank, now);
-  if (turn == Instant::max()) {
-    // Other shards free permits without telling. Of those that wait for one, the one whose turn it is wakes
-    // first.
-    turn = std::min(counts_.pool.free_at(1, now + kLookAgain), now + kLookAgain);
-    if (allowance_.shards > 1 && overdue_.size() == 0) {
-      const Turn next = next_turn(now);
-      turn += (next.newest ? now - queue_.back(next.weight).since : earliest - now) / 1000;
-    }
+  // Other shards free permits without telling.
+  if (turn == Instant::max()) turn = std::min(counts_.pool.free_at(1, now + kLookAgain), now + kLookAgain);
+  // Of the shards that wait for a permit or for the pace, the one whose turn it is wakes first.
+  if (turn > now && allowance_.shards > 1 && overdue_.size() == 0) {
+    const Turn next = next_turn(now);
+    turn += (next.newest ? now - queue_.back(next.weight).since : deadline(queue_.front(next.weight), now) - now) / 1000;
   }
   return std::min({wake, earliest, turn});
 }
