@@ -49,6 +49,14 @@ class Counts {
     std::atomic<Instant> until;
   };
 
+  /// How a service stands to its own limits.
+  struct Service {
+    Bucket granted;  ///< At `max_rps`, like the next.
+    Bucket asked;
+    Bucket surplus;
+    std::atomic<Instant> flooded_until;
+  };
+
   /// What one shard has sent to one application. Only that shard writes it while it lives.
   struct Sent {
     std::atomic<int> unread;
@@ -97,7 +105,7 @@ class Counts {
   std::atomic<Instant> paced_until;
   Bucket detours;
   Bucket ledger;
-  std::array<Bucket, kServices> rates;
+  std::array<Service, kServices> services;
   std::array<std::array<Sent, kApplications>, kSupervisorsShard + 1> sent;
 
  private:

@@ -26,9 +26,10 @@ struct Request {
   size_t service = 0;       ///< From Counts::number_of().
   std::uint64_t route = 0;  ///< The same for requests that one handler is likely to get.
   Kind kind = Kind::brief;
-  bool is_uploaded = false;      ///< From Shard::mark_uploaded().
-  bool first = false;            ///< On its connection.
-  bool eager = false;            ///< Its client sent it the moment that it had the last answer.
+  bool is_uploaded = false;  ///< From Shard::mark_uploaded().
+  bool is_in_flood = false;  ///< The Shard sets it: far more is asked than its service's own limits allow.
+  bool first = false;        ///< On its connection.
+  bool eager = false;        ///< Its client sent it the moment that it had the last answer.
   bool follows_refusal = false;  ///< That answer was a refusal.
   bool exempt = false;           ///< The operator vouches for the source, so it always has weight 0.
   bool may_detour = false;
@@ -55,7 +56,8 @@ struct Decision {
   NodeId gateway{};
   /// Close the connection after the answer, so that its client lands where there is more room.
   bool move_client = false;
-  Instant screened{};  ///< From which its wait counts.
+  bool is_in_flood = false;  ///< As in Request.
+  Instant screened{};        ///< From which its wait counts.
   /// When its whole stay in the mesh is up, whatever it is waiting for. A later refusal would be too late.
   Instant deadline{};
 

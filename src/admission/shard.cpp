@@ -34,6 +34,8 @@ Duration bunch_for(int permits, double most_permits = HUGE_VAL) {
 constexpr double kLull = 0.75;
 
 constexpr Duration kLookAgain = 10ms;
+/// Longer than a thousandth of the longest wait.
+using Round = std::chrono::duration<Duration::rep, std::ratio<2, 1000>>;
 
 constexpr double kUploadShare = 0.25;  // of the permits
 /// An answer up to this size is always stored. Larger ones together may add as much for each permit.
@@ -120,18 +122,39 @@ bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
   return true;
 }
 
-Decision Shard::screen(const Request& request, Duration lag, Instant now) {
+bool Shard::watch_for_flood(const Request& request, Instant now) {
+  const size_t service = request.service;
+  if (allowance_.services.size() < 2) return false;
+  const Allowance::Service& limits = terms(service);
+  Counts::Service& state = counts_.services[service];
+  const bool is_surplus = (limits.max_rps > 0 && !state.asked.take(1, 0, limits.max_rps, now)) ||
+                          counts_[Counts::in_flight_for(service)] >= places_for(request);
+  if (is_surplus && !state.surplus.take(1, 0, (1 - kBusyLoad) * counts_.limit.own, now))
+    state.flooded_until = now + kLongWait;
+  return now < state.flooded_until.load();
+}
+
+// What a service's own limits refuse competes with no other service for permits, so it must not shut the door
+// on their clients. Flooders stay in the demand, where they shut nothing, so that they are refused as such.
+void Shard::count_demand(const Request& request, Weight weight, int change) {
+  if (request.is_in_flood) return;
+  summary_.asked.by_weight[demand_weight(request, weight)] += change;
+  if (request.first && !request.guest && !request.exempt && weight < kHeavy)
+    summary_.first_requests += change;
+}
+
+Decision Shard::screen(Request request, Duration lag, Instant now) {
   counts_.pool.advance(now);
   Weight weight = std::min(request.guest.value_or(0), kFlooder);
   if (!request.guest && !request.exempt) {
     weight = charge(request.source, Resource::requests, cost_of(request), now);
-    summary_.first_requests += request.first && weight == 0 ? 1 : 0;
     if (allowance_.overloaded) weight = demand_weight(request, weight);
     usage_of(request.source).repeats += request.first ? 0 : 1;
     usage_of(request.source).eager += request.eager ? 1 : 0;
     usage_of(request.source).ignored += request.eager && request.follows_refusal ? 1 : 0;
   }
-  ++summary_.asked.by_weight[demand_weight(request, weight)];
+  request.is_in_flood = weight < kFlooder && watch_for_flood(request, now);
+  count_demand(request, weight, 1);
   summary_.guests += request.guest ? 1 : 0;
 
   const Strain::Relief relief = strain_.relieve(lag, weight);
@@ -144,18 +167,21 @@ Decision Shard::screen(const Request& request, Duration lag, Instant now) {
     decision = refuse(request, weight, relief.close ? Kind::busy : Kind::over_cap);
   } else if (const auto reason = obstacle(request, false)) {
     decision = bar(request, weight, *reason);
-  } else if (terms(request.service).max_rps > 0 && !counts_.rates[request.service].has_some(weight, now)) {
+  } else if (terms(request.service).max_rps > 0 &&
+             !counts_.services[request.service].granted.has_some(weight, now)) {
     decision = bar(request, weight, past_rate(request, weight));
   } else if (const auto refusal = reason_to_turn_away(request, weight, now)) {
     decision = turn_away(request, weight, *refusal);
   }
   decision.move_client |= relief.close;
+  decision.is_in_flood = request.is_in_flood;
   decision.screened = now;
   decision.deadline = now + kLongWait - request.spent;
   return decision;
 }
 
-void Shard::request(const Request& request, Decision screened, OnDecision on_decision, Instant now) {
+void Shard::request(Request request, Decision screened, OnDecision on_decision, Instant now) {
+  request.is_in_flood = screened.is_in_flood;
   counts_.pool.advance(now);
   if (screened.move_client) {
     on_decision = [on_decision = std::move(on_decision)](Decision decision) {
@@ -169,6 +195,9 @@ void Shard::request(const Request& request, Decision screened, OnDecision on_dec
       return hold_back({request, weight, screened.deadline, now, std::move(on_decision)}, now);
     if (try_take_permit(request, weight, now)) return on_decision(grant(request, weight, now));
   }
+  // While nobody gets a permit its service's limit is not reached, and a whole flood would join the queue.
+  if (request.is_in_flood && counts_.waiting_below(weight + 1) >= reserve_for(counts_.permits(now)))
+    return on_decision(turn_away(request, weight, past_rate(request, weight)));
   ++counters_.waited;
   if (screened.deadline <= now && !is_excess(request, weight)) {
     overdue_.push({request, 0, now + kLongWait, now, std::move(on_decision)});
@@ -223,14 +252,17 @@ void Shard::return_unused(const Request& request) {
   counts_.pool.give_back();
 }
 
+double Shard::places_for(const Request& request) const {
+  return terms(request.service).max_in_flight * (request.kind == Request::Kind::brief ? 1 : kLastingShare);
+}
+
 std::optional<Kind> Shard::obstacle(const Request& request, bool has_permit) const {
   if (unread_.of_service(request.service) - (has_permit ? 1 : 0) > unread_.most_for_a_service() ||
       request.found_no_application ||
       (!terms(request.service).healthy && request.may_detour && !terms(request.service).detours.empty()))
     return Kind::no_application;
-  const double places = terms(request.service).max_in_flight;
-  if (!counts_.has_room(Counts::in_flight_for(request.service), request.source.value,
-                        request.kind == Request::Kind::brief ? places : kLastingShare * places, has_permit))
+  if (!counts_.has_room(Counts::in_flight_for(request.service), request.source.value, places_for(request),
+                        has_permit))
     return Kind::busy;
   if (request.kind == Request::Kind::upload &&
       !counts_.has_room(Counts::kUploads, request.source.value,
@@ -331,11 +363,11 @@ void Shard::count_held_back(int change) {
   counts_.add(index_, Counts::kWaiting, change);
 }
 
-Decision Shard::grant(const Request& request, Weight weight, Instant now) {
+Decision Shard::grant(Request request, Weight weight, Instant now) {
   count_in_flight(request, 1);  // before it looks, so that of two shards one sees the other
   std::optional<Kind> refusal = obstacle(request, true);
   const double max_rps = terms(request.service).max_rps;
-  if (!refusal && max_rps > 0 && !counts_.rates[request.service].take(1, weight, max_rps, now))
+  if (!refusal && max_rps > 0 && !counts_.services[request.service].granted.take(1, weight, max_rps, now))
     refusal = past_rate(request, weight);
   if (refusal) {
     count_in_flight(request, -1);
@@ -345,6 +377,7 @@ Decision Shard::grant(const Request& request, Weight weight, Instant now) {
   const Duration pace = from_seconds(1 / (kPace * std::max(counts_.permits(now), 1)));
   counts_.paced_until =
       std::min(std::max(counts_.paced_until.load(), now) + pace, now + 3 * bunch_for(counts_.permits(now)));
+  if (std::exchange(request.is_in_flood, false)) count_demand(request, weight, 1);
   ++counters_.granted;
   return {.weight = weight, .move_client = !request.guest && count_served(request)};
 }
@@ -366,20 +399,16 @@ Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
     decision.move_client = refusal != Kind::over_cap;  // it may fare better at another gateway
     return decision;
   }
-  --summary_.asked.by_weight[demand_weight(request, weight)];
+  if (!request.is_in_flood) --summary_.asked.by_weight[demand_weight(request, weight)];
   ++summary_.detours;
   ++counters_.detoured;
   return {Kind::detour, weight, *gateway, count_served(request)};
 }
 
-// It competes with no other service for permits, so it must not shut the door on their clients. Flooders stay
-// in the demand, where they shut nothing, so that they are still refused as such.
 Decision Shard::bar(const Request& request, Weight weight, Kind refusal) {
   const Decision decision = turn_away(request, weight, refusal);
-  if (decision.is_refusal() && allowance_.services.size() > 1 && weight < kFlooder) {
-    --summary_.asked.by_weight[demand_weight(request, weight)];
-    summary_.first_requests -= request.first && !request.guest && !request.exempt && weight < kHeavy ? 1 : 0;
-  }
+  if (decision.is_refusal() && allowance_.services.size() > 1 && weight < kFlooder)
+    count_demand(request, weight, -1);
   return decision;
 }
 
@@ -513,10 +542,12 @@ std::optional<Instant> Shard::next_wake(Instant now) const {
   Instant turn = turn_of(overdue_.size() > 0 ? 0 : next_turn(now).rank, now);
   // Other shards free permits without telling.
   if (turn == Instant::max()) turn = std::min(counts_.pool.free_at(1, now + kLookAgain), now + kLookAgain);
-  // Of the shards that wait for a permit or for the pace, the one whose turn it is wakes first.
-  if (turn > now && allowance_.shards > 1 && overdue_.size() == 0) {
+  // Shards that compete wake in rounds, and in each round the one whose turn it is wakes first.
+  if (std::cmp_greater(counts_[Counts::kWaiting], waiting()) && overdue_.size() == 0) {
     const Turn next = next_turn(now);
-    turn += (next.newest ? now - queue_.back(next.weight).since : deadline(queue_.front(next.weight), now) - now) / 1000;
+    const Duration rank =
+        next.newest ? now - queue_.back(next.weight).since : deadline(queue_.front(next.weight), now) - now;
+    turn = std::chrono::ceil<Round>(std::max(turn, now)) + rank / 1000;
   }
   return std::min({wake, earliest, turn});
 }

@@ -40,9 +40,9 @@ class Shard {
 
   /// Call it once for each request, before any work is spent on it. `lag` is how long work is waiting at
   /// present. If it says `go`, pass its result to request() once the request is ready to be sent.
-  Decision screen(const Request& request, Duration lag, Instant now);
+  Decision screen(Request request, Duration lag, Instant now);
   /// Calls back once, now or from serve_one(). After `go`, settle the permit, and call finish().
-  void request(const Request& request, Decision screened, OnDecision on_decision, Instant now);
+  void request(Request request, Decision screened, OnDecision on_decision, Instant now);
   /// Takes one whether or not it is free. Follow it with mark_read().
   void take_permit(const Request& request);
   /// One of these two settles a permit.
@@ -83,6 +83,11 @@ class Shard {
   Usage& usage_of(SourceId source);
   Weight charge(SourceId source, Resource resource, float cost, Instant now);
   [[nodiscard]] const Allowance::Service& terms(size_t service) const;
+  /// Notes a request. True if far more is being asked of its service than the service's own limits allow.
+  bool watch_for_flood(const Request& request, Instant now);
+  /// One that is part of such a flood counts only once it has a permit.
+  void count_demand(const Request& request, Weight weight, int change);
+  [[nodiscard]] double places_for(const Request& request) const;
 
   /// The free permits that a request of this weight must leave to others.
   [[nodiscard]] int spared_by(Weight weight) const;
@@ -123,7 +128,7 @@ class Shard {
   /// False if none is free for that weight.
   bool try_take_permit(const Request& request, Weight weight, Instant now);
   /// For one that has just taken its permit.
-  Decision grant(const Request& request, Weight weight, Instant now);
+  Decision grant(Request request, Weight weight, Instant now);
   /// Adds to its source's history. True if its client should move.
   bool count_served(const Request& request);
   /// A detour if there is one, unless the reason is `over_cap`. Otherwise that refusal.

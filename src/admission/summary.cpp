@@ -23,9 +23,9 @@ void visit(auto& each, const std::pair<const size_t, Allowance::Service>& entry)
 }
 
 void visit(auto& each, Is<Allowance> auto& allowance) {
-  each(allowance.shards, allowance.headroom_from, allowance.headroom, allowance.overloaded,
-       allowance.refuse_flooders, allowance.short_of_flows, allowance.crowded_by_flows,
-       allowance.moving_share, allowance.services, allowance.evicted);
+  each(allowance.headroom_from, allowance.headroom, allowance.overloaded, allowance.refuse_flooders,
+       allowance.short_of_flows, allowance.crowded_by_flows, allowance.moving_share, allowance.services,
+       allowance.evicted);
 }
 
 struct Encoder {

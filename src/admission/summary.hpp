@@ -59,7 +59,6 @@ struct Allowance {
     std::vector<Detour> siblings;
   };
 
-  std::uint32_t shards = 1;  ///< That have ever been busy.
   /// The last permits, which weights from there up leave free so that a bunch of light requests need not
   /// wait.
   Weight headroom_from = kChurner;

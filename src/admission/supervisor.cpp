@@ -345,8 +345,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   add_loans(orders.reports, loads, tick.elapsed, now);
   // Headroom leaves a few permits unused, so there is more of it during an attack.
   const bool has_flooders = loads.mesh.demand.by_weight[kFlooder] >= 1;
-  orders.allowance = {.shards = static_cast<std::uint32_t>(std::max<size_t>(openings_.size(), 1)),
-                      .headroom = static_cast<int>(std::lround(
+  orders.allowance = {.headroom = static_cast<int>(std::lround(
                           std::sqrt(std::max(0.0, demand_.below(kHeavy))) * (has_flooders ? 0.75 : 0.5))),
                       .refuse_flooders = refuse_flooders_,
                       .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,

@@ -366,6 +366,28 @@ TEST(Services, AFloodPastTheLimitOfOneLeavesTheDoorOpenToTheOthers) {
   }
 }
 
+TEST(Services, AFloodPastTheLimitOfOneDoesNotFillTheQueueWhilePermitsAreShort) {
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    Origins origins({.cap = 200, .shards = 1 + seed % 3, .seed = seed, .configure = [&](auto& config) {
+                       auto& limits = config.gateway.services["other"];
+                       seed % 2 == 0 ? limits.max_rps = 80 : limits.max_in_flight = 8;
+                     }});
+    origins.service_time = [](const Request&) { return 100ms; };
+    origins.claim_time = 30ms;
+    origins.offer(0, 10'000, 10s, {.service = 1, .first = seed > 6});
+    const auto payments = origins.offer(0, 40, 10s, {.first = true});
+    origins.time.run_for(5s);
+    EXPECT_EQ(payments->turned_away, 0) << seed;
+    // This fills the cap itself, so the door may narrow while it lasts.
+    const auto burst = origins.offer(0, 200, 500ms);
+    origins.time.run_for(1s);
+    const double turned_away = payments->turned_away;
+    origins.time.run_for(6s);
+    EXPECT_EQ(payments->turned_away, turned_away) << seed;
+    EXPECT_EQ(payments->refused + burst->refused, 0) << seed;
+  }
+}
+
 TEST(Shards, CountEachRouteAndSourceTogether) {
   const auto granted_of_200 = [](size_t shards, Request like) {
     Origins origins(
