@@ -71,6 +71,7 @@ def test_founding_a_mesh_that_has_its_store_changes_nothing():
     assert "192.0.2.1" in mesh.must("rules list")
 
 
+@pytest.mark.several_shards
 def test_a_second_founding_needs_force_and_keeps_the_keys_that_the_gateways_have():
     mesh = Mesh().up()
     require(mesh.ask(key="pay").status == 200, "the payment failed")

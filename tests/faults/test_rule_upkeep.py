@@ -105,6 +105,7 @@ def test_gateways_learn_that_a_partner_is_no_longer_protected(command):
     assert until(lambda: partners.read_bytes() != before, 5)
 
 
+@pytest.mark.several_shards
 def test_a_rule_with_conditions_that_cuts_off_live_clients_needs_force():
     mesh = Mesh().up()
     clients = [mesh.client() for _ in range(40)]
