@@ -2,8 +2,6 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include <thread>
-
 #include "ledger/book.hpp"
 #include "ledger/storage/log_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"
@@ -44,28 +42,16 @@ class DiskUse : public testing::Test {
 
   [[nodiscard]] std::uint64_t bytes_used() const {
     std::uint64_t bytes = 0;
-    for (const auto& file : std::filesystem::directory_iterator(folder_.path())) {
-      std::error_code just_deleted;
-      const std::uint64_t size = file.file_size(just_deleted);
-      if (!just_deleted) bytes += size;
-    }
+    for (const auto& file : std::filesystem::directory_iterator(folder_.path())) bytes += file.file_size();
     return bytes;
-  }
-
-  /// Files are deleted on real time, so that is given a few idle rounds to catch up.
-  bool falls_below(std::uint64_t bytes) {
-    for (int round = 0; round < 8 && bytes_used() >= bytes; ++round) {
-      std::this_thread::sleep_for(500ms);
-      run_round(0);
-    }
-    return bytes_used() < bytes;
   }
 
  private:
   static std::string answer(std::uint64_t number) { return fmt::format("{:{}}", number, kAnswerBytes); }
 
   TempDirectory folder_;
-  storage::LogStore disk_{folder_.path()};
+  /// Its jobs run within its commits, so no file changes while the folder is measured.
+  storage::LogStore disk_{storage::disk_at(folder_.path()), {.jobs = {[] { return true; }}}};
   std::optional<Book> book_;
   Instant now_{1h};
   std::uint64_t keys_ = 0;
@@ -74,7 +60,7 @@ class DiskUse : public testing::Test {
 TEST_F(DiskUse, StaysNearRateTimesRetention) {
   for (std::uint64_t round = 0; round < 3 * kRoundsKept; ++round) run_round(kKeysEachRound);
   expect_all_within_retention_kept();
-  EXPECT_TRUE(falls_below(kLiveBytes * 5 / 4)) << bytes_used();
+  EXPECT_LT(bytes_used(), kLiveBytes * 5 / 4);
 }
 
 TEST_F(DiskUse, RestartsLeaveNothingBehind) {
@@ -83,7 +69,7 @@ TEST_F(DiskUse, RestartsLeaveNothingBehind) {
     run_round(kKeysEachRound);
   }
   expect_all_within_retention_kept();
-  EXPECT_TRUE(falls_below(kLiveBytes * 5 / 4)) << bytes_used();
+  EXPECT_LT(bytes_used(), kLiveBytes * 5 / 4);
 }
 
 TEST_F(DiskUse, KeysOutliveTheirAnswers) {
@@ -96,13 +82,13 @@ TEST_F(DiskUse, KeysOutliveTheirAnswers) {
   EXPECT_FALSE(has_answer(0));
   EXPECT_FALSE(has_answer(kRoundsKept * 3 / 4));
   EXPECT_TRUE(has_answer(kRoundsKept * 7 / 8));
-  EXPECT_TRUE(falls_below(kLiveBytes / 3)) << bytes_used();
+  EXPECT_LT(bytes_used(), kLiveBytes / 3);
 }
 
 TEST_F(DiskUse, IsGivenBackWhenTrafficStops) {
   for (std::uint64_t round = 0; round < kRoundsKept; ++round) run_round(kKeysEachRound);
   for (std::uint64_t round = 0; round < kRoundsKept + 2; ++round) run_round(0);
-  EXPECT_TRUE(falls_below(kLiveBytes / 20)) << bytes_used();
+  EXPECT_LT(bytes_used(), kLiveBytes / 20);
 }
 
 }  // namespace

@@ -105,8 +105,10 @@ class PosixDisk final : public Disk {
     std::error_code error;
     for (fs::directory_iterator file(directory_, error); file != fs::directory_iterator();
          file.increment(error)) {
-      listing[file->path().filename()] = file->is_regular_file(error) ? file->file_size(error) : 0;
+      const std::uint64_t size = file->is_regular_file(error) ? file->file_size(error) : 0;
+      if (error == std::errc::no_such_file_or_directory) continue;  // a job has just deleted or renamed it
       check(error, "read", file->path());
+      listing[file->path().filename()] = size;
     }
     check(error, "list", directory_);
     return listing;
