@@ -86,13 +86,24 @@ void show_ledger(Context& context, Json ledger) {
   context.print(ledger, [&] { print_ledger(ledger); });
 }
 
+/// One that has just died is still reported as up.
+bool answers(Context& context, const std::string& gateway) {
+  try {
+    context.call("GET", fmt::format("/v1/nodes/{}/v1/node", gateway));
+    return true;
+  } catch (const Error&) {
+    return false;
+  }
+}
+
 std::string api_at_a_gateway(Context& context) {
   // A gateway serves before it has probed the voters and told the controller.
   constexpr Duration kReportLag = 3s;
   for (const Instant deadline = Clock::now() + kReportLag; Clock::now() < deadline;
        std::this_thread::sleep_for(200ms)) {
     for (const auto& [name, section] : node_sections(context.call("GET", "/v1/status"), true)) {
-      if (section.value("available", false) || section.value("lacks_proof", false))
+      if ((section.value("available", false) || section.value("lacks_proof", false)) &&
+          answers(context, name))
         return fmt::format("/v1/nodes/{}/v1/ledger", name);
     }
   }
