@@ -14,19 +14,27 @@ struct Clients {
   std::string endpoint;
   std::set<std::string> hosts;         ///< None for the endpoint's default service.
   std::set<std::string> others_hosts;  ///< Those that it would get, had no other service there named them.
-  std::string unrelated_default;       ///< The default service, if it has none of this one's applications.
+
+  [[nodiscard]] bool is_default() const { return hosts.empty(); }
+  /// Whether that host, as from host_in(), leads to the service.
+  [[nodiscard]] bool gets(const std::string& host) const;
 };
+
+/// A server name or a Host without its port and final dot, in lower case.
+std::string host_in(std::string_view authority);
 
 Clients clients_of(const MeshConfig& mesh, const Service& service);
 
-/// Whether some host leads to both, were they at one endpoint. Most new names never were the default
-/// service's, so a name that comes from or goes to an unrelated one does not count.
+/// Whether some host leads to both, were they at one endpoint.
 bool share_a_host(const Clients& one, const Clients& other);
 
-bool overlap(const Clients& one, const Clients& other);
-
-/// Whether an origin has one application for both.
-bool share_an_application(const MeshConfig& mesh, const Service& service, const MeshConfig& other_mesh,
-                          const Service& other);
+enum class Overlap : std::uint8_t {
+  none,
+  /// One names a host that the other gets as the default. Any name that is added or removed does that, and
+  /// mostly no client has moved, so it calls for no former_ lines.
+  by_default,
+  certain,
+};
+Overlap overlap(const Clients& one, const Clients& other);
 
 }  // namespace seawall::config

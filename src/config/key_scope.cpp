@@ -19,21 +19,39 @@ KeyScope make_scope(std::string service, std::vector<std::string> account_fields
 }
 
 bool serves_any_of(const MeshConfig& mesh, const Clients& clients) {
-  return std::ranges::any_of(
-      mesh.services, [&](const Service& service) { return overlap(clients_of(mesh, service), clients); });
+  return std::ranges::any_of(mesh.services, [&](const Service& service) {
+    return overlap(clients_of(mesh, service), clients) == Overlap::certain;
+  });
 }
 
-/// Whether `successor` has some of the clients of `service`, or is it with a new name and a new address at
-/// once.
+bool share_an_application(const MeshConfig& earlier, const Service& service, const MeshConfig& next,
+                          const Service& successor) {
+  return std::ranges::any_of(earlier.origins, [&](const Origin& was) {
+    const Origin* is = next.find_origin(was.name);
+    if (is == nullptr || !was.applications.contains(service.name) ||
+        !is->applications.contains(successor.name))
+      return false;
+    const std::vector<Application>& applications = was.applications.at(service.name);
+    return std::ranges::find_first_of(applications, is->applications.at(successor.name)) !=
+           applications.end();
+  });
+}
+
+/// Whether `successor` needs former_ lines to know the retries of any clients that it gets from `service`.
 bool takes_over(const MeshConfig& earlier, const Service& service, const MeshConfig& next,
                 const Service& successor) {
-  Clients before = clients_of(earlier, service);
-  Clients after = clients_of(next, successor);
-  if (!share_an_application(earlier, service, next, successor)) return overlap(before, after);
-  before.unrelated_default = after.unrelated_default = "";
-  return overlap(before, after) ||
-         (share_a_host(before, after) && !serves_any_of(next, clients_of(earlier, service)) &&
-          !serves_any_of(earlier, clients_of(next, successor)));
+  const Clients before = clients_of(earlier, service);
+  const Clients after = clients_of(next, successor);
+  const Overlap shared = overlap(before, after);
+  if (shared == Overlap::certain) return true;
+  const bool is_related = share_an_application(earlier, service, next, successor);
+  // A new name, and a new address or hosts at once.
+  if (is_related && share_a_host(before, after) && !serves_any_of(next, before) &&
+      !serves_any_of(earlier, after))
+    return true;
+  // The gateways would refuse that host's keys, which is right only for a name that is given up.
+  return shared == Overlap::by_default && (is_related || !after.is_default()) &&
+         !derive_scope(to_string(key_scopes(earlier, service).front()), key_scopes(next, successor).front());
 }
 
 bool share_a_gateway(const Origin& one, const Origin& other) {
@@ -97,6 +115,15 @@ std::string to_string(const KeyScope& scope) {
                      fmt::join(scope.account_fields, " "), scope.has_subject ? "" : "no ");
 }
 
+std::optional<KeyScope> derive_scope(std::string_view text, const KeyScope& own) {
+  const size_t start = text.find(' ') + 1;
+  const std::string service(text.substr(start, text.find(',') - start));
+  for (const KeyScope& scope : {KeyScope{service}, KeyScope{service, own.account_fields, own.has_subject}}) {
+    if (to_string(scope) == text) return scope;
+  }
+  return std::nullopt;
+}
+
 KeySettings key_settings(const MeshConfig& mesh, const std::string& service) {
   const auto found = mesh.gateway.services.find(service);
   return found == mesh.gateway.services.end() ? KeySettings() : found->second.keys;
@@ -128,9 +155,8 @@ std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service)
 
 std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const std::string& origin) {
   const Clients clients = clients_of(mesh, service);
-  std::string text =
-      fmt::format("{} {} {} {:?} {} {}", clients.endpoint, clients.hosts, clients.others_hosts,
-                  clients.unrelated_default, origin, key_settings(mesh, service.name).repeat_lost);
+  std::string text = fmt::format("{} {} {} {} {}", clients.endpoint, clients.hosts, clients.others_hosts,
+                                 origin, key_settings(mesh, service.name).repeat_lost);
   for (const KeyScope& scope : key_scopes(mesh, service)) text += "\n" + to_string(scope);
   return stable_hash(text) | 1;
 }

@@ -17,6 +17,9 @@ struct KeyScope {
 
 /// The ledger's roster stores this text, so its form must stay.
 std::string to_string(const KeyScope& scope);
+/// The scope with that text, if a request's account in it follows from that in `own`: it is the same, or
+/// none.
+std::optional<KeyScope> derive_scope(std::string_view text, const KeyScope& own);
 
 KeySettings key_settings(const MeshConfig& mesh, const std::string& service);
 bool uses_ledger(const MeshConfig& mesh, const Service& service);

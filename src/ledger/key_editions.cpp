@@ -39,6 +39,7 @@ void KeyEditions::configure(const config::MeshConfig& mesh, const std::string& o
     if (!config::uses_ledger(mesh, service)) continue;
     Edition& edition = editions_[config::key_edition(mesh, service, origin)];
     edition = {.use = use_of(mesh, service),
+               .scope = config::key_scopes(mesh, service).front(),
                .origin = origin_id(origin),
                .repeat_lost = config::key_settings(mesh, service.name).repeat_lost,
                .is_present = true};
@@ -59,6 +60,7 @@ void KeyEditions::review() {
   objection_.clear();
   for (auto& [number, edition] : editions_) {
     const KeyRecord::Entry* conflict = find_conflict(record_, edition.use);
+    edition.moved_hosts = MovedHosts(record_, edition.use, edition.scope);
     edition.conflicts = conflict != nullptr || is_in_doubt();
     if (edition.conflicts && edition.is_present && (conflict != nullptr || evidence_ == Evidence::against)) {
       objection_ = "this gateway refuses keyed requests, as " +
@@ -74,7 +76,8 @@ const KeyEditions::Edition* KeyEditions::admit(const KeyedRequest& request) {
   };
   const auto found =
       request.edition != 0 ? editions_.find(request.edition) : std::ranges::find_if(editions_, is_present);
-  if (found == editions_.end() || found->second.conflicts) return nullptr;
+  if (found == editions_.end() || found->second.conflicts || !found->second.moved_hosts.scopes_of(request))
+    return nullptr;
   found->second.was_used = true;
   return &found->second;
 }

@@ -8,8 +8,7 @@
 #include "base/time.hpp"
 #include "config/mesh_config.hpp"
 #include "ledger/attempt.hpp"
-#include "ledger/key_use.hpp"
-#include "ledger/request.hpp"
+#include "ledger/moved_hosts.hpp"
 
 namespace seawall::ledger {
 
@@ -17,6 +16,8 @@ class KeyEditions {
  public:
   struct Edition {
     KeyUse use;
+    config::KeyScope scope;  ///< The present one.
+    MovedHosts moved_hosts;
     OriginId origin;  ///< Whose applications it sends to.
     bool repeat_lost = false;
     bool is_present = false;

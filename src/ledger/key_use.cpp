@@ -5,36 +5,33 @@
 #include <algorithm>
 
 namespace seawall::ledger {
-namespace {
 
 config::Clients clients_in(const KeyUse& use) {
   return {.service = use.service(),
           .endpoint = use.endpoint(),
           .hosts = {use.hosts().begin(), use.hosts().end()},
-          .others_hosts = {use.others_hosts().begin(), use.others_hosts().end()},
-          .unrelated_default = use.unrelated_default()};
+          .others_hosts = {use.others_hosts().begin(), use.others_hosts().end()}};
 }
-
-}  // namespace
 
 void set_clients(KeyUse& use, const config::Clients& clients) {
   use.set_service(clients.service);
   use.set_endpoint(clients.endpoint);
   use.mutable_hosts()->Assign(clients.hosts.begin(), clients.hosts.end());
   use.mutable_others_hosts()->Assign(clients.others_hosts.begin(), clients.others_hosts.end());
-  use.set_unrelated_default(clients.unrelated_default);
 }
 
 bool has_same_clients(const KeyUse& one, const KeyUse& other) {
-  return config::overlap(clients_in(one), clients_in(other));
+  return config::overlap(clients_in(one), clients_in(other)) == config::Overlap::certain;
+}
+
+bool share_a_scope(const KeyUse& one, const KeyUse& other) {
+  return std::ranges::find_first_of(one.scopes(), other.scopes()) != one.scopes().end();
 }
 
 const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use) {
   const auto found = std::ranges::find_if(record.entries(), [&](const KeyRecord::Entry& entry) {
     const KeyUse& other = entry.use();
-    return other.secret() != use.secret() ||
-           (has_same_clients(other, use) &&
-            std::ranges::find_first_of(other.scopes(), use.scopes()) == other.scopes().end());
+    return other.secret() != use.secret() || (has_same_clients(other, use) && !share_a_scope(other, use));
   });
   return found == record.entries().end() ? nullptr : &*found;
 }

@@ -8,8 +8,10 @@
 
 namespace seawall::ledger {
 
+config::Clients clients_in(const KeyUse& use);
 void set_clients(KeyUse& use, const config::Clients& clients);
 bool has_same_clients(const KeyUse& one, const KeyUse& other);
+bool share_a_scope(const KeyUse& one, const KeyUse& other);
 
 /// The entry whose keys `use` would take for new, or null.
 const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use);

@@ -51,7 +51,10 @@ void claim_if_used(Claimant& claimant, KeyedRequest request,
 
 void claim_in_all_scopes(Claimant& claimant, const KeyedRequest& request,
                          std::function<void(Decision)> on_decision) {
-  if (request.former_service.empty() && request.shared_scopes.empty())
+  const KeyEditions::Edition* edition = claimant.editions().admit(request);
+  const auto moved =
+      edition != nullptr ? edition->moved_hosts.scopes_of(request).value() : std::vector<Scope>();
+  if (request.former_service.empty() && request.shared_scopes.empty() && moved.empty())
     return claimant.claim(request, std::move(on_decision));
   std::vector<Scope> scopes{{request.service, request.account}};
   const auto add_scope = [&](const Scope& scope) {
@@ -59,6 +62,7 @@ void claim_in_all_scopes(Claimant& claimant, const KeyedRequest& request,
   };
   add_scope({request.former_service, request.former_account});
   std::ranges::for_each(request.shared_scopes, add_scope);
+  std::ranges::for_each(moved, add_scope);
 
   // All at once, so that they cost no round trip.
   const auto decisions = std::make_shared<Decisions>(std::vector<std::optional<Decision>>(scopes.size()),
