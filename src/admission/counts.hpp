@@ -18,6 +18,17 @@ constexpr ShardIndex kSupervisorsShard = 255;
 /// give its share to another gateway.
 constexpr Duration kShareOutlastsSupervisor = 9s;
 
+/// What a shard and its predecessors have decided. Only the living one writes it.
+  struct Counters {
+    std::uint64_t granted;
+    std::uint64_t refused;
+    std::uint64_t waited;
+    std::uint64_t detoured;
+    std::uint64_t moved;
+    std::uint64_t shed;
+  std::array<std::uint64_t, 10> padding;  ///< So that no two shards write to one cache line.
+  };
+
 /// Zeroed memory is its initial state.
 class Counts {
  public:
@@ -106,6 +117,7 @@ class Counts {
   Bucket detours;
   Bucket ledger;
   std::array<Service, kServices> services;
+  std::array<Counters, kSupervisorsShard + 1> counters;
   std::array<std::array<Sent, kApplications>, kSupervisorsShard + 1> sent;
 
  private:

@@ -17,15 +17,6 @@ double reserve_for(double permits);
 
 class Shard {
  public:
-  struct Counters {
-    std::uint64_t granted = 0;
-    std::uint64_t refused = 0;
-    std::uint64_t waited = 0;
-    std::uint64_t detoured = 0;
-    std::uint64_t moved = 0;
-    std::uint64_t shed = 0;
-  };
-
   Shard(ShardIndex index, Counts& counts, const Sources& sources, std::uint64_t seed);
 
   /// Whether a client that has finished TCP's handshake is worth one of TLS.
@@ -158,7 +149,7 @@ class Shard {
   absl::flat_hash_map<SourceId, Usage> usage_;
   Usage unlisted_;
   bool was_idle_ = true;
-  Counters counters_;
+  Counters& counters_;
 };
 
 }  // namespace seawall::admission

@@ -83,7 +83,6 @@ std::optional<Summary> ShardEnd::take_up_allowance(Instant now) {
 
 void ShardEnd::send_summary(const std::optional<Summary>& summary) {
   std::string message(ipc::bytes_of(Note()));
-  message += ipc::bytes_of(shard_.counters());
   if (summary) message += as_text(encode(*summary));
   node_.channel().send(ipc::Subject::admission, message);
 }

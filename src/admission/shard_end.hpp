@@ -18,7 +18,7 @@ namespace seawall::admission {
 /// Begins each message to the supervisor.
 struct Note {
   enum class Kind : std::uint8_t {
-    summary,  ///< Shard::Counters follow, and an encoded Summary unless the shard has gone idle.
+    summary,  ///< An encoded Summary follows, unless the shard has gone idle.
     silence,  ///< See Permit::report_silence().
     settled,  ///< The permit of a silence with an `own_end`.
     lost,     ///< The request's connection is gone. The supervisor says when to release its permit.

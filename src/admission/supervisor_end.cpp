@@ -10,7 +10,7 @@ namespace {
 /// Only what is written takes memory.
 constexpr size_t kMostAllowanceBytes = size_t{256} << 20;
 
-void add(Shard::Counters& sum, const Shard::Counters& more) {
+void add(Counters& sum, const Counters& more) {
   sum.granted += more.granted;
   sum.refused += more.refused;
   sum.waited += more.waited;
@@ -34,7 +34,7 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
       own_shard_(node.loop(), kSupervisorsShard, counts_, supervisor_.sources()),
       custody_(node, shards, counts_, own_shard_),
       allotment_(node.self().id, node.config()),
-      states_(shards.size()),
+      is_busy_(shards.size()),
       ticker_(node.loop(), kTickPeriod, [this](Instant) { tick(); }),
       staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
   listen_to_mesh();
@@ -44,7 +44,7 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
         {counts_memory_.fd(), sources_memory_.fd(), allowance_memory_.fd(), custody_.unread_file().fd()});
   });
   shards.on_exit([this](ipc::ShardId id) {
-    add(of_dead_shards_, std::exchange(states_[id.index], {}).counters);
+    is_busy_[id.index] = false;
     custody_.on_shard_exit(id.index);
     supervisor_.on_shard_exit(id.index);
   });
@@ -52,7 +52,7 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
   node.on_reload([this] {
     supervisor_.reconfigure(node_.config(), Clock::now());
     allotment_.reconfigure(node_.config());
-    review_allotment();
+    tick();  // so that new limits hold once the reload has returned
     stake_everywhere();
   });
   add_notary(node);
@@ -84,11 +84,9 @@ void SupervisorEnd::listen_to_mesh() {
 void SupervisorEnd::receive(size_t shard, const ipc::Message& message) {
   const auto note = ipc::from_bytes<Note>(message.bytes);
   if (note.kind != Note::Kind::summary) return custody_.handle(shard, note);
-  constexpr size_t kHeadBytes = sizeof(Note) + sizeof(Shard::Counters);
-  const std::string_view bytes = message.bytes;
-  if (bytes.size() < kHeadBytes) return;
-  states_[shard] = {bytes.size() > kHeadBytes, ipc::from_bytes<Shard::Counters>(bytes.substr(sizeof(Note)))};
-  if (const auto summary = decode_summary(as_bytes(bytes.substr(kHeadBytes)))) {
+  const std::string_view bytes = std::string_view(message.bytes).substr(sizeof(Note));
+  is_busy_[shard] = !bytes.empty();
+  if (const auto summary = decode_summary(as_bytes(bytes))) {
     supervisor_.handle_summary(shard, *summary, Clock::now());
     suspects_.add(*summary, supervisor_.sources(), Clock::now());
   }
@@ -147,15 +145,14 @@ void SupervisorEnd::instruct_shards(const Supervisor::Orders& orders) {
   const auto evict = supervisor_.sockets().must_hurry() ? Order::Kind::evict_in_a_hurry : Order::Kind::evict;
   for (const auto& [shard, connection] : orders.evictions)
     shards_.send(shard, ipc::Subject::admission, ipc::bytes_of(Order{evict, connection}));
-  for (size_t shard = 0; shard < states_.size(); ++shard) {
-    if (states_[shard].is_busy) shards_.send(shard, ipc::Subject::admission, ipc::bytes_of(Order()));
+  for (size_t shard = 0; shard < is_busy_.size(); ++shard) {
+    if (is_busy_[shard]) shards_.send(shard, ipc::Subject::admission, ipc::bytes_of(Order()));
   }
 }
 
-Shard::Counters SupervisorEnd::counters() const {
-  Shard::Counters sum = of_dead_shards_;
-  add(sum, own_shard_.counters());
-  for (const ShardState& state : states_) add(sum, state.counters);
+Counters SupervisorEnd::counters() const {
+  Counters sum{};
+  for (const Counters& each : counts_.counters) add(sum, each);
   return sum;
 }
 
@@ -178,7 +175,7 @@ http::Json SupervisorEnd::status() const {
 }
 
 void SupervisorEnd::collect(node::Metrics& metrics) const {
-  const Shard::Counters counters = this->counters();
+  const Counters counters = this->counters();
   const std::string help = "Requests that asked for a permit, by outcome.";
   metrics.counter("cap_requests_total", help, counters.granted, {{"outcome", "granted"}});
   metrics.counter("cap_requests_total", help, counters.refused, {{"outcome", "refused"}});

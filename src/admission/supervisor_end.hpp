@@ -26,11 +26,6 @@ class SupervisorEnd {
   [[nodiscard]] size_t connections() const { return std::max(counts_[Counts::kConnections], 0); }
 
  private:
-  struct ShardState {
-    bool is_busy = false;
-    Shard::Counters counters;
-  };
-
   void listen_to_mesh();
   void receive(size_t shard, const ipc::Message& message);
   void stake_at(NodeId id);
@@ -42,7 +37,7 @@ class SupervisorEnd {
   void instruct_shards(const Supervisor::Orders& orders);
 
   /// Summed over all shards, past and present.
-  [[nodiscard]] Shard::Counters counters() const;
+  [[nodiscard]] Counters counters() const;
   [[nodiscard]] http::Json status() const;
   void collect(node::Metrics& metrics) const;
 
@@ -59,8 +54,7 @@ class SupervisorEnd {
   Custody custody_;
   Allotment allotment_;
   Suspects suspects_;
-  std::vector<ShardState> states_;
-  Shard::Counters of_dead_shards_;
+  std::vector<bool> is_busy_;  // by shard
   Average unread_{.span_s = 5};
   Average granted_{.span_s = 5};  // a second
   std::uint64_t granted_before_ = 0;

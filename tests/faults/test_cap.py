@@ -105,6 +105,7 @@ def test_the_cap_holds_through_freezes_loss_a_partition_and_a_restart(kind):
     assert fullest_second() <= CAP
 
 
+@pytest.mark.several_shards
 def test_the_cap_holds_when_a_process_is_frozen_for_longer_than_the_timeout():
     _, server = start("forked", extra="[gateway]\napplication_timeout_s = 1\n")
     with excess_demand(14):
@@ -115,6 +116,7 @@ def test_the_cap_holds_when_a_process_is_frozen_for_longer_than_the_timeout():
     assert fullest_second() <= CAP
 
 
+@pytest.mark.several_shards
 @pytest.mark.parametrize("reboots, is_barred", [(False, False), (True, False), (False, True)])
 def test_the_cap_holds_when_a_gateway_restarts_while_one_of_two_servers_is_frozen(reboots, is_barred):
     mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081))])

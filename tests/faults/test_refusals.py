@@ -37,6 +37,7 @@ def test_requests_are_refused_in_time_when_the_servers_lose_power():
     assert max(answer.took for answer in answers) <= 2
 
 
+@pytest.mark.both_tcps
 def test_a_newcomer_gets_its_answer_though_nothing_that_it_sends_after_its_request_arrives():
     """As when its network loses its route. A refusal that has waited for a permit goes the same way."""
     mesh = Mesh(services=[Service(port=443, tls="tls")]).up()
@@ -49,6 +50,7 @@ def test_a_newcomer_gets_its_answer_though_nothing_that_it_sends_after_its_reque
     assert client.sock.session.has_ticket
 
 
+@pytest.mark.both_tcps
 def test_a_newcomer_that_awaits_each_acknowledgement_is_not_held_up_after_its_handshake():
     mesh = Mesh(services=[Service(port=443, tls="tls")]).up()
 
@@ -114,6 +116,7 @@ def test_streams_that_their_clients_closed_give_up_their_places():
     assert tally(time.sleep(10) or mesh.ask("/", method="GET") for _ in range(3)) == {"200": 3}
 
 
+@pytest.mark.several_shards
 def test_max_in_flight_holds_over_three_gateways():
     mesh = Mesh({"a": ["a1", "a2", "a3"]}, extra="[gateway.service.payments]\nmax_in_flight = 4\n").up()
     together(lambda _: mesh.ask("/pay?delay=2"), range(60))
@@ -179,6 +182,7 @@ def test_a_flood_past_one_services_limit_shuts_out_no_client_of_the_others(flood
     assert 150 <= sum(served) <= 30 * 12
 
 
+@pytest.mark.several_shards
 def test_slow_uploads_leave_the_cap_to_others():
     mesh = Mesh(cap=100).up()
 
