@@ -19,15 +19,15 @@ constexpr ShardIndex kSupervisorsShard = 255;
 constexpr Duration kShareOutlastsSupervisor = 9s;
 
 /// What a shard and its predecessors have decided. Only the living one writes it.
-  struct Counters {
-    std::uint64_t granted;
-    std::uint64_t refused;
-    std::uint64_t waited;
-    std::uint64_t detoured;
-    std::uint64_t moved;
-    std::uint64_t shed;
+struct Counters {
+  std::uint64_t granted;
+  std::uint64_t refused;
+  std::uint64_t waited;
+  std::uint64_t detoured;
+  std::uint64_t moved;
+  std::uint64_t shed;
   std::array<std::uint64_t, 10> padding;  ///< So that no two shards write to one cache line.
-  };
+};
 
 /// Zeroed memory is its initial state.
 class Counts {

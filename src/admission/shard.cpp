@@ -65,7 +65,8 @@ Shard::Shard(ShardIndex index, Counts& counts, const Sources& sources, std::uint
       random_(seed),
       unread_(index, counts),
       queue_(index, counts),
-      overdue_(index, counts), counters_(counts.counters[index]) {}
+      overdue_(index, counts),
+      counters_(counts.counters[index]) {}
 
 Usage& Shard::usage_of(SourceId source) {
   return usage_.size() < kMostSources || usage_.contains(source) ? usage_[source] : unlisted_ = {};
