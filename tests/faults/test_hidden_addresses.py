@@ -93,8 +93,8 @@ def test_init_refuses_a_public_application_unless_that_address_is_waived():
     for host in public:
         for code, said in (init(host), init(host, ["192.0.2.41"])):
             assert code != 0 and f'public_applications = ["{host.strip("[]")}"]' in said
-    code, said = init("app.example")
-    assert code != 0 and "an address and port" in said
+    code, said = init("app example")
+    assert code != 0 and "an address or a host name with a port" in said
     assert not Path("profiles").exists()
     for host in public:
         assert init(host, [host.strip("[]")])[0] == 0
