@@ -5,7 +5,8 @@ import os
 import signal
 import time
 
-from rig.client import tally
+import pytest
+
 from rig.mesh import Mesh
 from rig.shell import require, run, together, until
 
@@ -16,12 +17,14 @@ def used_clients(mesh, count):
     return clients
 
 
+@pytest.mark.both_tcps
 def test_a_stopped_worker_is_reported_and_replaced_and_its_clients_are_reset():
     mesh = Mesh().up()
-    clients, stopped = used_clients(mesh, 6), mesh.workers("a1")[0]
+    stopped, spared = mesh.workers("a1")
+    clients = [mesh.client_of_shard("a1", pid) for pid in [stopped] * 3 + [spared] * 3]
     os.kill(stopped, signal.SIGSTOP)
     assert until(lambda: "workers that answer" in str(mesh.local("a1")), 10, 0.05)
-    assert tally(together(lambda client: client.ask(timeout=5), clients)) == {"200": 3, "reset": 3}
+    assert together(lambda client: client.ask(timeout=5).label, clients) == ["reset"] * 3 + ["200"] * 3
     mesh.await_ready()
     assert len(mesh.workers("a1")) == 2 and stopped not in mesh.workers("a1")
 
@@ -36,6 +39,7 @@ def test_a_pause_of_the_whole_gateway_costs_no_worker():
     assert mesh.workers("a1") == workers
 
 
+@pytest.mark.both_tcps
 def test_a_killed_workers_client_reads_a_reset_and_no_end_of_file():
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     client, = used_clients(mesh, 1)

@@ -1,10 +1,24 @@
 #include "gateway/shard/client_transport.hpp"
 
+#include <cstdlib>
 #include <cstring>
 
 namespace seawall::gateway {
 
 using proxy::Io;
+
+namespace {
+
+/// Gives the kernel every connection whose client sends anything, until it next comes to rest. Turn it on
+/// only to test that path with clients that would stay on the fast one. It gains nothing else, and costs CPU
+/// and descriptors (journal/tcp-in-user-space.md).
+bool prefers_kernel() {
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets it
+  static const bool is_set = std::getenv("SEAWALL_KERNEL_TCP") != nullptr;
+  return is_set;
+}
+
+}  // namespace
 
 ClientTransport::ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection)
     : Transport(poller), connection_(std::move(connection)) {
@@ -31,6 +45,7 @@ Io ClientTransport::read(std::span<char> into, size_t& count) {
   if (count > 0) {
     std::memcpy(into.data(), unread.data(), count);
     connection_->consume(count);
+    if (prefers_kernel()) connection_->hand_over(Clock::now());
     return Io::done;
   }
   if (kernel_) return kernel_->read(into, count);
