@@ -50,7 +50,11 @@ def test_a_site_without_its_backhaul_route_sends_no_gateways_address_to_the_tran
 
 
 def test_no_thread_of_a_site_sends_its_clients_packets_to_the_transit():
-    mesh = Mesh(extra="[site]\nthreads = 2\n").up()
+    mesh = Mesh()
+    sh("ethtool -L up1 rx 2", "s1")
+    mesh.up()
+    threads = sh(f"cat /proc/{mesh.processes['s1'].pid}/task/*/comm").split()
+    require(threads.count("seawall-forward") == 2, "the site has no second thread")
     watch_transit()
     clients = [mesh.client() for _ in range(30)]
     require(tally(client.ask() for client in clients) == {"200": 30}, "the clients are not served")
