@@ -242,12 +242,14 @@ def test_a_waiting_client_is_reset_after_a_reload_that_gives_its_links_number_to
     assert until(client.was_closed, 15)
 
 
-def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():
+@pytest.mark.parametrize("buffer, size, wanted", [(16384, 2000000, 200000), (2048, 12000, 12000)], ids=["kernel", "fast_path"])
+def test_a_paused_reader_that_shrank_its_buffer_survives_a_move(buffer, size, wanted):
+    """The short answer leaves on the fast path, and the kernel gets it with the window already closed."""
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
     mesh.router.force_route(1)
     reader = mesh.client().connect()
-    reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
-    reader.sendall(request_bytes("/pay?size=2000000"))
+    reader.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, buffer)
+    reader.sendall(request_bytes(f"/pay?size={size}"))
     time.sleep(5)
     mesh.kill("s1")
     time.sleep(7)  # the routes settle
@@ -255,8 +257,8 @@ def test_a_paused_reader_that_shrank_its_buffer_survives_a_move():
     time.sleep(3)
     received = b""
     with contextlib.suppress(ConnectionResetError, TimeoutError):
-        received = reader.makefile("rb").read(200000)
-    assert len(received) == 200000
+        received = reader.makefile("rb").read(wanted)
+    assert len(received) == wanted
 
 
 @on_either_tcp

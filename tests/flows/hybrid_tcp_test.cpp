@@ -190,6 +190,68 @@ TEST_F(HybridTcps, GoOnWithoutTheKernelWhileItHasNoSocketToGive) {
   EXPECT_TRUE(ends(made.server.socket));
 }
 
+class PausedReaders : public HybridTcps {
+ protected:
+  /// One piece at a time, until the client has no room. Returns what was written.
+  std::string fill(const Call& made, size_t piece_bytes) {
+    std::string written;
+    for (char letter = 'a'; written.size() < 1'000'000 && segment_of(from_clients.back()).window > 0;
+         ++letter) {
+      const std::string piece(piece_bytes, letter);
+      written += piece.substr(0, std::max<ssize_t>(made.server.socket.write(piece), 0));
+      EXPECT_TRUE(in_real_time([&] {
+        return made.server.socket.connection().is_acknowledged() ||
+               segment_of(from_clients.back()).window == 0;
+      }));
+    }
+    return written;
+  }
+
+  bool reads(const Call& made, const std::string& text) {
+    std::string received(text.size(), '\0');
+    std::span<char> rest = received;
+    return in_real_time([&] {
+             rest = rest.subspan(std::max<ssize_t>(AnySocket(made.client).read(rest), 0));
+             return rest.empty();
+           }) &&
+           received == text;
+  }
+
+  void cut_the_way_in() {
+    route = [](const auto&) { return std::nullopt; };
+  }
+};
+
+TEST_F(PausedReaders, OutliveAnOutageThoughTheirWindowClosedOnBytesOfTheFastPath) {
+  for (const Duration outage : {10s, 70s}) {
+    const Call made = call();
+    const int small = 4096;
+    ::setsockopt(made.client.get(), SOL_SOCKET, SO_RCVBUF, &small, sizeof small);
+    const std::string written = fill(made, 1000);
+    ASSERT_FALSE(made.server.socket.is_in_kernel() || made.server.socket.connection().is_acknowledged());
+    cut_the_way_in();
+    advance(outage);
+    EXPECT_EQ(made.server.socket.is_in_kernel(), outage > 1min);
+    route = [](const auto&) { return 1; };
+    EXPECT_TRUE(reads(made, written));
+    EXPECT_TRUE(converses(made));
+  }
+}
+
+TEST_F(PausedReaders, GetTheRestWithoutASocketThoughTheirWindowUpdateIsLost) {
+  restart_with(0);
+  outside.set("ipv4/tcp_rmem", "4096 32768 32768");
+  const Call made = call();
+  const std::string written = fill(made, 4000);
+  advance(5s);  // the stall watch loses interest, since its probes would show the window too
+  ASSERT_LT(made.server.socket.write("rest"), 0);
+  cut_the_way_in();
+  ASSERT_TRUE(reads(made, written));
+  settle();
+  route = [](const auto&) { return 1; };
+  EXPECT_TRUE(arrives(made.server.socket, made.client, "rest"));
+}
+
 /// The same seeded conversation, over a path that loses, repeats and delays packets, once on each kind of
 /// TCP.
 class AgainstTheKernel : public HybridTcps, public testing::WithParamInterface<int> {

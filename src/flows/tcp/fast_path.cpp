@@ -141,6 +141,7 @@ size_t FastPath::room() const {
 }
 
 void FastPath::send(ByteView bytes, Instant now, Output output) {
+  if (bytes.empty()) return;
   size_t offset = unacknowledged_.size();
   if (offset == 0) {
     timer_started_ = now;
@@ -173,6 +174,15 @@ void FastPath::retransmit_if_due(Instant now, Output output) {
   lost_ = unacknowledged_.size();
   resent_ = 0;
   resend(1, now, output);
+}
+
+void FastPath::probe_window_if_due(Instant now, Output output) {
+  if (!unacknowledged_.empty() || now - timer_started_ < kLongestTimeout) return;
+  timer_started_ = now;
+  emit(0, 0, now, [output](packet::TcpPacket probe) {
+    --probe.sequence;  // an old number draws an acknowledgement
+    output(probe);
+  });
 }
 
 bool FastPath::is_hopeless() const {

@@ -37,6 +37,9 @@ class FastPath {
   [[nodiscard]] bool is_at_rest() const { return owed_bytes_ == 0 && unacknowledged_.empty(); }
   /// If the retransmission timer has run out, sends the oldest segment again and backs off.
   void retransmit_if_due(Instant now, Output output);
+  /// For while a writer waits for room, since the segment that opens the window may be lost (RFC
+  /// 9293, 3.8.6.1).
+  void probe_window_if_due(Instant now, Output output);
   /// Undoes one doubling, as an ICMP error would in the kernel (RFC 6069).
   void nudge() { backoff_ -= backoff_ > 0 ? 1 : 0; }
   /// Whether the client has acknowledged nothing for so long that the kernel should decide when to give up.

@@ -187,6 +187,7 @@ void HybridTcp::tick(Instant now) {
     fast.retransmit_if_due(now, output_at(now));
     if (connection.wants_socket_ || fast.is_hopeless()) hand_over(connection, now);
     if (connection.is_in_kernel()) continue;
+    if (connection.awaits_room_) fast.probe_window_if_due(now, output_at(now));
     fast.acknowledge(now, output_at(now));
     if (fast.is_at_rest() && !connection.wants_socket_) connection.hook_.unlink();
   }
