@@ -9,7 +9,8 @@ steering::Received received_on(const filter::LinkCounters& link) {
   // Not closed_port, since the rules leave a service's port open at every address of its prefix.
   filter::Tally junk = link[filter::Verdict::wrong_protocol];
   junk += link[filter::Verdict::fragment];
-  return {link.offered().packets, link.offered().bytes, link.passed().packets, link.passed().bytes, junk.packets, junk.bytes};
+  return {link.offered().packets, link.offered().bytes, link.passed().packets,
+          link.passed().bytes,    junk.packets,         junk.bytes};
 }
 
 }  // namespace

@@ -163,13 +163,14 @@ void StallWatch::sweep(Instant now) {
   for (auto& [flow, state] : flows_) {
     const bool is_its_turn = state.is_doubted ? (state.id.value + sweeps_) % kSlicesOfTheNudged == 0
                                               : unrest && (state.id.value + sweeps_) % kSlices == 0;
-    if (everyone || is_its_turn || suspects_.contains(state.way.site)) {
+    const bool needs_nudges = !state.is_doubted && unrest && common_losses_.is_full(state.way);
+    const bool needs_check = !state.is_doubted && !needs_nudges &&
+                             now - state.last_probed >= kProbePeriodOnALossyLink &&
+                             losses_.is_full(state.way);
+    if (everyone || is_its_turn || needs_check || suspects_.contains(state.way.site)) {
       doubt(flow, state, now);
-    } else if (unrest && !state.is_doubted && common_losses_.is_full(state.way)) {
+    } else if (needs_nudges) {
       enqueue(flow, state, now);
-    } else if (!state.is_doubted && now - state.last_probed >= kProbePeriodOnALossyLink &&
-               losses_.is_full(state.way)) {
-      doubt(flow, state, now);
     }
   }
   suspects_.clear();
