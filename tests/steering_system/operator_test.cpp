@@ -14,6 +14,16 @@ namespace {
 
 using testing::HasSubstr;
 
+/// The controllers export nothing until a gateway has told them that their store has lost nothing.
+struct Witness {
+  explicit Witness(const test::LoopbackMesh& files)
+      : node(config::Role::gateway, files.directories("gateway-0")) {}
+
+  node::Node node;
+  rollout::GatewayEnd of_rules{node, [] { return rollout::ClientSample{}; }};
+  store::GatewayEnd of_store{node};
+};
+
 class OperatorTest : public testing::Test {
  protected:
   OperatorTest() {
@@ -26,7 +36,7 @@ class OperatorTest : public testing::Test {
   void SetUp() override { ASSERT_EQ(seawall({"found"}).exit_code, 0); }
 
   bool run_until(const std::function<bool()>& done) {
-    return test::run_until({&sites[0]->node, &sites[1]->node, &sites[2]->node, &gateway}, done);
+    return test::run_until({&sites[0]->node, &sites[1]->node, &sites[2]->node, &gateway.node}, done);
   }
 
   Finished seawall(std::vector<std::string> arguments, const std::string& user = "admin") {
@@ -57,10 +67,7 @@ class OperatorTest : public testing::Test {
                             .capacity_gbps = {{2, 40}},
                             .controllers = 3,
                             .extra_toml = "[steering]\nmode = 'frozen'"}};
-  // The controllers export nothing until it has told them that their store has lost nothing.
-  node::Node gateway{config::Role::gateway, files.directories("gateway-0")};
-  rollout::GatewayEnd witness{gateway, [] { return rollout::ClientSample{}; }};
-  store::GatewayEnd store_witness{gateway};
+  Witness gateway{files};
   std::map<std::string, Process> controllers;
   std::array<std::optional<StandInSite>, 3> sites;
 };
@@ -119,8 +126,9 @@ TEST(OperatorOfMachines, ADrainedMachineOutlivesTheLeaderAndIsPartOfThePlan) {
   std::optional<Process> controller(std::in_place, Command{files.command("controller-0", {"controller"})});
   StandInSite first(files, "site-0");
   StandInSite second(files, "site-0-1");
+  Witness gateway(files);
   const auto run_until = [&](const std::function<bool()>& done) {
-    return test::run_until({&first.node, &second.node}, done);
+    return test::run_until({&first.node, &second.node, &gateway.node}, done);
   };
   const auto seawall = [&](std::vector<std::string> arguments) {
     auto finished = std::async(std::launch::async, [&] { return run({files.command("admin", arguments)}); });
@@ -135,6 +143,7 @@ TEST(OperatorOfMachines, ADrainedMachineOutlivesTheLeaderAndIsPartOfThePlan) {
   };
   const Path plan = files.profiles() / "plan.json";
 
+  seawall({"found"});
   ASSERT_TRUE(await_steering("plain"));
   seawall({"drain", "site-0/site-0"});
   EXPECT_TRUE(run_until([&] { return !first.announcement.announced; }));
