@@ -54,6 +54,10 @@ So nginx, which uses the same library, pays nearly the same for a handshake, and
   cut off that request's answer. The alert now waits until the reader gets that far.
 - **Differences from the library.** One test sends some 25 kinds of odd but authentic records to both, in each version, cipher and role. It found one: a record padded just
   beyond 2¹⁴ + 1 bytes, which RFC 8446 forbids to send and OpenSSL accepts. We now accept it too, so that no client that worked stops working.
+- **A fuzzer that sees too little.** The first one only checked that no data was made up, and never padded, changed or answered a record. It now also demands that an honest
+  peer loses nothing. Its 20 s run caught five of six faults that were planted in the layer. The sixth, a looser check of a short record, changes only which alert is sent.
+- **A name that goes missing.** When TLS 1.2 resumes, `SSL_get_servername` gives the session's name, and ours store none. At an address with several names, the check
+  after a handshake then closed the connection. The name now comes from the hello.
 
 ## Tickets across gateways
 
