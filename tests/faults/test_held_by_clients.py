@@ -121,6 +121,7 @@ def test_a_large_pool_finishes_its_uploads_when_it_is_evicted():
     require(any(answer.headers["Connection"] == "close" for answer in answers), "nobody was evicted")
 
 
+@pytest.mark.several_shards
 def test_many_small_sources_cannot_take_every_socket():
     mesh = Mesh(extra="[gateway]\nmax_connections = 200\n").up()
     clients = [client for n in range(13) for client in hold(mesh, 20, b"POST /pay HTTP/1.1\r\n", f"100.64.{n}.1")]

@@ -84,6 +84,7 @@ def test_a_replay_is_never_in_a_coding_that_the_client_refuses():
     assert mesh.ask(key="pay").headers["Content-Encoding"] is None
 
 
+@pytest.mark.both_tcps
 def test_a_connection_that_tls_has_half_closed_ends_after_its_answer():
     Mesh(services=[Service(port=443, tls="tls")]).up()
     client, incoming, outgoing = Client(port=443), ssl.MemoryBIO(), ssl.MemoryBIO()

@@ -127,6 +127,7 @@ def test_a_stream_from_an_application_that_was_taken_out_still_hides_its_address
     assert b"from " in event and old.encode() not in event
 
 
+@pytest.mark.both_tcps
 def test_a_removed_service_answers_what_it_has_and_ends_its_connections():
     other = Service("search", port=8000)
     mesh = Mesh(services=[Service(), other]).up()
@@ -141,6 +142,7 @@ def test_a_removed_service_answers_what_it_has_and_ends_its_connections():
     assert until(lambda: all(client.was_closed() for client in [*clients, paying]), 5)
 
 
+@pytest.mark.both_tcps
 def test_a_revocation_ends_every_kind_of_connection_and_spares_the_others():
     service, ca = authority()
     for name in "good", "stolen":
