@@ -38,11 +38,9 @@ Io TlsLayer::shake_hands(std::string& data) {
       // acknowledged, it would close TCP's window on that answer.
       if (data.empty()) transport_.acknowledge_now();  // since nothing else answers the client's Finished
       return Io::done;
-    } else if (flush() == Io::failed || step == Handshake::Step::failed || result > Io::blocked) {
-      return Io::failed;
-    } else if (result == Io::blocked) {
-      return Io::blocked;
     }
+    if (flush() == Io::failed || step == Handshake::Step::failed || result > Io::blocked) return Io::failed;
+    if (result == Io::blocked) return Io::blocked;
   }
   return flush();
 }

@@ -1,15 +1,12 @@
 #include "proxy/worker/virtual_hosts.hpp"
 
-#include <absl/strings/ascii.h>
-
+#include "config/clients.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::proxy {
 
 VirtualHosts::Slot* VirtualHosts::find(std::string_view authority) const {
-  std::string name(authority.substr(0, authority.find(':')));
-  absl::AsciiStrToLower(&name);
-  if (name.ends_with('.')) name.pop_back();
+  std::string name = config::host_in(authority);
   auto found = services_.find(name);
   if (const size_t dot = name.find('.'); found == services_.end() && dot != name.npos && dot > 0)
     found = services_.find(name.replace(0, dot, "*"));
