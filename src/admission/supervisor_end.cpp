@@ -35,7 +35,6 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
       custody_(node, shards, counts_, own_shard_),
       allotment_(node.self().id, node.config()),
       is_busy_(shards.size()),
-      ticker_(node.loop(), kTickPeriod, [this](Instant) { tick(); }),
       staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
   listen_to_mesh();
   shards.on_start([this](ipc::ShardId id) {

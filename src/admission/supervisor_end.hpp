@@ -19,6 +19,9 @@ class SupervisorEnd {
 
   SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_ban);
 
+  /// Call every kTickPeriod, just after Supervisor::set_conditions(). It passes them on to the shards.
+  void tick();
+
   Supervisor& supervisor() { return supervisor_; }
   [[nodiscard]] const Supervisor& supervisor() const { return supervisor_; }
   Custody& custody() { return custody_; }
@@ -31,7 +34,6 @@ class SupervisorEnd {
   void stake_at(NodeId id);
   void stake_everywhere();
   void review_allotment();
-  void tick();
   void measure_usable_share();
   [[nodiscard]] double usable_rps() const;
   void instruct_shards(const Supervisor::Orders& orders);
@@ -58,7 +60,6 @@ class SupervisorEnd {
   Average unread_{.span_s = 5};
   Average granted_{.span_s = 5};  // a second
   std::uint64_t granted_before_ = 0;
-  Ticker ticker_;
   Ticker staker_;
 };
 

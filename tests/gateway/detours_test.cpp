@@ -95,6 +95,16 @@ TEST_F(Detours, OneServiceLeavesAndAnotherStays) {
   EXPECT_TRUE(run_until(nodes, [&] { return count(1, "guests") + count(2, "guests") == rounds; }));
 }
 
+TEST_F(Detours, AnOriginThatAsksForClientsAgainServesThemItself) {
+  start_apart(1000, "[gateway.service.api]\nhealth_path = '/up'\n");
+  for (const int status : {500, 200}) {
+    application.handle(
+        [status](Peer& peer, const Answer&) { return peer.send(answer_text(status, "home")); });
+    ASSERT_TRUE(run_until(nodes, [&] { return (gateways[0]->room.wanted > 0) == (status == 200); }));
+  }
+  EXPECT_EQ(fetch(0, kGet).value().body, "home");
+}
+
 TEST_F(Detours, ARequestThatItsHostRefusesHasASecondTry) {
   start_without_application();
   elsewhere[0].stop();  // its gateway goes on offering room until two health checks have failed

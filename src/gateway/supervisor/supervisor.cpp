@@ -71,7 +71,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
       ledger_(node, encode_resolution, proxy::stored_status, proxy::read_redirect),
       regulars_(node.loop(), node.directories().state / "regulars", admission_.supervisor().sources()),
       levels_(shards_.size()),
-      ticker_(node.loop(), 100ms, [this](Instant now) { tick(now); }),
+      ticker_(node.loop(), admission::kTickPeriod, [this](Instant now) { tick(now); }),
       ticket_rotation_(node.loop(), [this](Instant) {
         try {
           reload();
@@ -275,6 +275,7 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
                                             return is_partner(client, handlers_.partners(),
                                                               node_.config().gateway);
                                           }});
+  admission_.tick();  // so that the shards know of a recovery before the clients that it invites
   flows::Room room = shut ? flows::Room() : admission_.supervisor().room();
   if (!shut) room.closed_services = closed_services(node_.config().services, healthy);
   handlers_.on_room(std::move(room));
