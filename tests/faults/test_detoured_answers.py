@@ -5,11 +5,14 @@ import os
 import socket
 import time
 
+import pytest
+
 from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.shell import background, require, until
 
 
+@pytest.mark.several_shards
 def test_a_detoured_export_may_pause_after_its_client_has_half_closed():
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
     client = mesh.client_of("a1")

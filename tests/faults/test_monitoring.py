@@ -74,6 +74,7 @@ def gateway_full_of_pools():
     return mesh, answers
 
 
+@pytest.mark.several_shards
 def test_status_and_metrics_say_that_a_gateway_full_of_pools_has_no_room():
     mesh, _ = gateway_full_of_pools()
     before = mesh.metrics("a1")["proxy_no_room_total"]
@@ -90,6 +91,7 @@ def test_a_gateway_full_of_pools_has_further_connections_refused_at_the_syn():
         assert set(failures) <= {"", "refused"}
 
 
+@pytest.mark.several_shards
 def test_status_says_that_a_gateway_is_open_while_it_refuses_only_a_greedy_address():
     mesh = Mesh(extra="[gateway]\nmax_connections = 400\n").up()
     held = []

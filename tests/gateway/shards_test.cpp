@@ -35,10 +35,10 @@ std::string scrape(node::Node& node) {
 
 class Shards : public Origins {
  protected:
-  void start_alone(int cap_rps, int shards) {
+  void start_alone(int cap_rps, int shards, std::string_view settings = "") {
     mesh.emplace(MeshShape{.cap_rps = cap_rps,
                            .application = application.endpoint().to_string(),
-                           .extra_toml = fmt::format("[gateway]\nworkers = {}\n", shards)});
+                           .extra_toml = fmt::format("[gateway]\nworkers = {}\n{}", shards, settings)});
     start_gateways(1);
   }
 
@@ -118,6 +118,15 @@ TEST_F(Shards, OneOfManyCanUseTheWholeOfASmallCap) {
   ASSERT_TRUE(run_until(nodes, [&] { return nodes[0]->status()["cap"]["granted"] == kCap; }));
   const std::string metrics = scrape(*nodes[0]);
   EXPECT_THAT(metrics, testing::HasSubstr("\nseawall_cap_waits_total 0\n"));
+}
+
+TEST_F(Shards, HaveNoRoomAtTheirSharedLimitUntilAConnectionCloses) {
+  start_alone(1000, 2, "max_connections = 1\n");
+  Peer client = try_connect(0, 6).value();  // the partner, who is never evicted
+  ASSERT_EQ(ask_on(client, kGet), "answered");
+  for (const std::uint32_t source : {2, 3}) EXPECT_FALSE(try_connect(0, source));
+  client.close();
+  EXPECT_TRUE(run_until(nodes, [&] { return try_connect(0, 2).has_value(); }));
 }
 
 TEST_F(Shards, CountsAreSummedAndOutliveTheirShard) {
