@@ -117,6 +117,7 @@ void ControllerLogic::judge_claims(Instant now) {
   const stored::State& state = leader_->state();
   is_replaced_ = claims_.show_loss(state);
   if (is_replaced_ || leader_->is_on_hold()) return;
+  if (!claims_.may_show_loss(state)) leader_->note_sites_agree();
   if (!leader_->is_checked()) {
     if (claims_.are_enough()) leader_->note_checked();
     return;

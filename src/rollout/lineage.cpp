@@ -70,6 +70,11 @@ bool Claims::show_loss(const stored::State& state) const {
          2 * static_cast<size_t>(std::ranges::count_if(sites_, strayed)) > sites_.size();
 }
 
+bool Claims::may_show_loss(const stored::State& state) const {
+  const auto may_stray = [&](NodeId site) { return !claims_.contains(site) || has_strayed(site, state); };
+  return 2 * static_cast<size_t>(std::ranges::count_if(sites_, may_stray)) > sites_.size();
+}
+
 Version Claims::highest_at(NodeId node) const {
   const auto claim = claims_.find(node);
   if (claim == claims_.end()) return {};

@@ -36,6 +36,8 @@ class Claims {
   [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;
   /// Whether a gateway has one, or most sites. One site's word must not stop the log.
   [[nodiscard]] bool show_loss(const stored::State& state) const;
+  /// Whether most sites have one or have not been heard.
+  [[nodiscard]] bool may_show_loss(const stored::State& state) const;
   /// The highest number at a gateway, or at most sites.
   [[nodiscard]] Version seen() const;
   [[nodiscard]] Version highest_at(NodeId node) const;

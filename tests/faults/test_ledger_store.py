@@ -110,6 +110,7 @@ def assert_refused_until_forced(mesh, keys):
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
+@pytest.mark.several_shards
 def test_a_lone_gateway_on_a_snapshot_of_its_disk_runs_no_key_twice():
     mesh = Mesh().up()
     snapshot(mesh, "a1")
@@ -154,6 +155,20 @@ def test_a_wholly_new_set_of_nodes_runs_no_key_twice():
     mesh.reload("s1")
     require(until(lambda: mesh.ctl("rules resume").code == 0, 30), "the rules did not resume")
     assert_refused_until_forced(mesh, keys)
+
+
+def test_new_nodes_do_not_confirm_rules_resume_before_the_site_has_reported():
+    mesh = Mesh().up()
+    mesh.kill("a1", "c-1")
+    mesh.origins, mesh.controllers = {"a": ["a2"]}, ["c-2"]
+    mesh.init()
+    mesh.start("a2", "c-2")
+    mesh.found_again()
+    code, text = mesh.ctl("rules resume")
+    assert code != 0 and "sites have not reported" in text
+    mesh.reload("s1")
+    mesh.must("rules resume")
+    assert until(lambda: mesh.ask(timeout=2).status == 200, 60)
 
 
 def test_a_mesh_whose_sites_are_new_too_runs_no_key_twice():

@@ -177,6 +177,11 @@ void resume(const Call& call) {
       (leader.is_on_hold() &&
        std::ranges::any_of(leader.editor().history().receipts() | std::views::values, is_restore_in_hold));
   completes_restore ? leader.resume() : leader.accept_loss();
+  if (leader.expects_hold()) {
+    return call.respond(Response::error(503,
+                                        "most sites have not reported, and the rules will go on hold if they "
+                                        "have others. Start or reload them, and run `seawall rules resume`"));
+  }
   call.respond(Response::json(summarise(leader)));
 }
 
