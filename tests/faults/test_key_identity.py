@@ -53,6 +53,7 @@ def test_a_new_ledger_key_waits_for_force_and_unkeyed_requests_go_on():
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
+@pytest.mark.several_shards
 def test_a_gateway_that_missed_the_step_with_former_name_runs_no_retry():
     mesh = Mesh(services=[Service("api")]).up()
     require(mesh.ask(key="pay").status == 200, "the payment failed")

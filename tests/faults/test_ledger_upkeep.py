@@ -163,6 +163,7 @@ def test_a_payment_that_followed_a_redirect_is_kept_for_a_whole_retention():
     assert mesh.ask(key="cut", timeout=20).label == "409 key_outcome_lost"
 
 
+@pytest.mark.several_shards
 def test_answers_outlive_a_stop_during_a_short_partition():
     mesh, may_answer = Mesh(four_gateways()).up(), threading.Event()
     clients = {f"pay-{n}": mesh.client_of("a1") for n in range(5)}
@@ -205,6 +206,7 @@ def assert_freed(mesh, keys):
     assert sum(map(mesh.runs, keys)) == answers.get("200", 0)
 
 
+@pytest.mark.several_shards
 def test_unsent_keys_are_freed_after_two_restarts():
     mesh = Mesh(four_gateways()).up()
     waiting = queue_behind_slow_requests(mesh, [mesh.client_of("a1") for _ in range(4)])

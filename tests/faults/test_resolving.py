@@ -6,6 +6,8 @@ import signal
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.mesh import Mesh, Service
 from rig.network import drop
 from rig.shell import background, require, sh, until
@@ -227,6 +229,7 @@ def test_a_key_is_not_freed_while_a_silent_gateway_may_send_it():
     assert states(mesh, ["pay-1", "pay-2", "pay-3"]) == ["freed"] * 3
 
 
+@pytest.mark.several_shards
 def test_a_gateway_that_has_not_heard_of_a_new_one_calls_its_requests_running():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
     mesh.origins["d"] = ["d1"]
