@@ -19,7 +19,8 @@ ledger::KeyedRequest keyed_request(std::string_view service, const proxy::Keyed&
   std::vector<ledger::Scope> shared_scopes;
   shared_scopes.reserve(keyed.shared_scopes.size());
   for (const proxy::Keyed::Scope& scope : keyed.shared_scopes)
-    shared_scopes.push_back({scope.service.empty() ? service : scope.service, scope.account, scope.always_claims});
+    shared_scopes.push_back(
+        {scope.service.empty() ? service : scope.service, scope.account, scope.always_claims});
   return {.service = service,
           .key = keyed.key,
           .account = keyed.account,
