@@ -39,6 +39,9 @@ are cold. tcmalloc hands out the block that was freed last. Against its time in 
 
 It is preloaded into shards, and not linked into the program, because controllers give memory back through glibc's `malloc_trim`.
 
+tcmalloc keeps large blocks that glibc unmaps. Twelve archives whose windows took turns within the budget of 256 MiB therefore left a shard at 427 MB. A shard now gives its free pages back
+whenever decoders have freed 32 MiB. `TCMALLOC_AGGRESSIVE_DECOMMIT` was not tried, since every large body would pay for it in page faults.
+
 ## Hiding
 
 The search tested 16 places at once, with one unaligned load and comparison for each byte that a place looks at.

@@ -5,14 +5,22 @@
 #include "proxy/hiding/body_masker.hpp"
 #include "proxy/worker/context.hpp"
 
+/// Of tcmalloc, which only shards load.
+// NOLINTNEXTLINE(readability-identifier-naming)
+extern "C" [[gnu::weak]] void MallocExtension_ReleaseFreeMemory();
+
 namespace seawall::proxy {
 
+/// It must outlive the decoders that it follows.
 class DecoderMemory {
  public:
   DecoderMemory(Context& context, const IpAddress& client) : context_(context), held_(context, client) {}
   DecoderMemory(const DecoderMemory&) = delete;
   DecoderMemory& operator=(const DecoderMemory&) = delete;
-  ~DecoderMemory() { leave_last_room(); }
+  ~DecoderMemory() {
+    give_back_pages(bytes_, 0);
+    leave_last_room();
+  }
 
   /// Whether applications should be asked for codings with small windows only, for this client.
   static bool is_short(Context& context, const IpAddress& client) {
@@ -32,6 +40,7 @@ class DecoderMemory {
   /// for each other.
   Task<bool> follow(Fiber& fiber, size_t bytes, size_t archive_bytes) {
     const size_t before = std::exchange(bytes_, bytes);
+    give_back_pages(before, bytes);
     held_.grow_to(bytes, HeldBytes::Need::can_do_without);
     if (archive_bytes <= kSmallBytes) leave_last_room();
     if (bytes <= std::max(before, kSmallBytes)) co_return true;
@@ -53,6 +62,15 @@ class DecoderMemory {
   /// The strongest preset of xz has a dictionary of 64 MiB.
   static constexpr size_t kLastRoom = size_t{72} << 20;
 
+  /// A window counts only the pages that it has touched. If the allocator kept those of finished windows, the
+  /// open ones would fill their own besides, past any limit.
+  void give_back_pages(size_t before, size_t now) {
+    size_t& freed = context_.bodies.freed_by_decoders;
+    if (before > now + kSmallBytes) freed += before - now;
+    if (freed < kRoomForRequests) return;
+    freed = 0;
+    if (MallocExtension_ReleaseFreeMemory != nullptr) MallocExtension_ReleaseFreeMemory();
+  }
   bool is_free(size_t bytes) { return HeldBytes(context_).would_fit(bytes); }
   void leave_last_room() {
     if (std::exchange(has_last_room_, false)) context_.usage.add(Usage::kLastRoom, -1);

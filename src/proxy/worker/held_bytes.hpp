@@ -16,7 +16,8 @@ struct Context;
 /// One shard's own counts.
 struct BodyMemory {
   size_t held = 0;
-  size_t told = 0;  ///< What the other shards take that to be.
+  size_t told = 0;               ///< What the other shards take that to be.
+  size_t freed_by_decoders = 0;  ///< Since free pages were last given back to the system.
   absl::flat_hash_map<IpAddress, size_t> small_by_source;
 };
 
