@@ -27,7 +27,11 @@ A thread follows the kernel's notifications, and runs `nft` only when the rules 
 **Cost.** Sites need nftables. A route that moves to a new interface is followed after up to 0.2 s. A site that reached the mesh through an uplink by a wide route, from an address
 that is not on that uplink, now needs a route for each node. The chain's cost for each packet was not measured.
 
+**A node on the site's host.** The chain first dropped every packet from a hidden address on an uplink. That cut off a controller which shared the host of a site
+that reaches the mesh through its uplink. Such a node may now use an uplink that the operator has allowed with a route to another node. Allowing only packets for other nodes would not do,
+since operators call a controller from addresses that the mesh does not know.
+
 **Limits.** `nft flush ruleset` uncovers everything for up to 0.2 s and one run of `nft`, or until a dead daemon starts. The old guard did not have that gap. Linux 6.9 can make a table that is both
 protected and persistent, but Debian 12 has 6.1. The test of a boot empties the kernel's rules and restarts the units that come before the network; it does not reboot.
 
-**Tests.** `tests/faults/test_backhaul.py`, and the old guard's five in `test_black_holes.py`, unchanged.
+**Tests.** `tests/faults/test_backhaul.py`, `test_backhaul_layouts.py`, and the old guard's five in `test_black_holes.py`, unchanged.

@@ -20,6 +20,8 @@ constexpr std::string_view kScript = R"(table inet seawall {{
   set hidden6 {{ type ipv6_addr; }}
   set routed4 {{ type ipv4_addr . ifname; }}
   set routed6 {{ type ipv6_addr . ifname; }}
+  set local4 {{ type ipv4_addr . ifname; }}
+  set local6 {{ type ipv6_addr . ifname; }}
   set bgp4 {{ type ipv4_addr . ipv4_addr; }}
   set bgp6 {{ type ipv6_addr . ipv6_addr; }}
   set backhaul {{ type ifname; }}
@@ -29,6 +31,8 @@ constexpr std::string_view kScript = R"(table inet seawall {{
 flush table inet seawall
 flush set inet seawall routed4
 flush set inet seawall routed6
+flush set inet seawall local4
+flush set inet seawall local6
 flush set inet seawall bgp4
 flush set inet seawall bgp6
 flush set inet seawall backhaul
@@ -38,10 +42,10 @@ table inet seawall {{
     {}accept
     ip saddr . ip daddr @bgp4 accept
     ip daddr @hidden4 ip daddr . oifname != @routed4 counter drop
-    ip saddr @hidden4 oifname @uplinks counter drop
+    ip saddr @hidden4 oifname @uplinks ip saddr . oifname != @local4 counter drop
     ip6 saddr . ip6 daddr @bgp6 accept
     ip6 daddr @hidden6 ip6 daddr . oifname != @routed6 counter drop
-    ip6 saddr @hidden6 oifname @uplinks counter drop
+    ip6 saddr @hidden6 oifname @uplinks ip6 saddr . oifname != @local6 counter drop
   }}
 }}
 )";
@@ -94,6 +98,7 @@ BackhaulRules make_rules(const Backhaul& backhaul) {
   for (const std::string& name : own) elements += element("backhaul", quote(name));
 
   BackhaulRules rules;
+  Interfaces allowed_uplinks;
   for (const IpAddress& address : backhaul.hidden) {
     elements += element("hidden", address);
     const Route route = find_route(backhaul.site.address, address);
@@ -102,9 +107,16 @@ BackhaulRules make_rules(const Backhaul& backhaul) {
       const int shortest_prefix = own.contains(name) ? 0 : uplinks.contains(name) ? address.bit_count() : 1;
       if (route.prefix_length < shortest_prefix) continue;
       is_cut_off = false;
+      if (uplinks.contains(name) && backhaul.nodes.contains(address)) allowed_uplinks.insert(name);
       if (!own.contains(name)) elements += element("routed", address, " . " + quote(name));
     }
     if (is_cut_off) rules.cut_off.insert(address);
+  }
+  // A node on this host has no other way to the mesh than the site's.
+  for (const IpAddress& address : backhaul.nodes) {
+    if (holders[address].empty()) continue;
+    for (const std::string& name : allowed_uplinks)
+      elements += element("local", address, " . " + quote(name));
   }
   rules.script = fmt::format(kScript, is_public ? "" : "oifname @backhaul ") + elements;
   rules.elements = std::move(elements);
