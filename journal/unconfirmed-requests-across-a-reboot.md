@@ -21,7 +21,10 @@ The record is sealed with `ledger.key`, and each node is heeded once in a run, s
 
 A start does not wait for the copies, because the cap must not depend on any other node. They come with the sessions, without which no client arrives either. One that comes later still takes its permits, even if none is free.
 
+**An old copy.** A holder that was cut off returned a record of 40 requests that had long been answered, and beside a server that was off their permits never came back.
+Records now name their run, and a run that stops with nothing unconfirmed says so on disk. A disk that is old or lost then only makes the gateway heed more copies. After a crash an old copy still counts.
+
 **Cost.** No more for a request than before. Up to 16 messages a second from each gateway, with about three bytes for each request that has been unconfirmed for 0.25 s. The list of those is now built once for all copies, where each file built its own.
 Nothing was deleted: the disk's copy still covers a restart of the whole mesh, as in an upgrade.
 
-**Tests.** `test_the_cap_holds_when_a_gateway_whose_disk_was_full_restarts_late` and `test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own`. They remove files, and do not reboot or hang a disk.
+**Tests.** `test_the_cap_holds_when_a_gateway_whose_disk_was_full_restarts_late` and `test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own`, and tests/faults/test_unread_copies.py. They remove files, and do not reboot or hang a disk.

@@ -1,5 +1,10 @@
 #include "gateway/supervisor/unread_copies.hpp"
 
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
 #include "gateway/unread.pb.h"
 #include "identity/profile.hpp"
 
@@ -10,6 +15,7 @@ using Connections = proxy::Orphans::Connections;
 
 /// Of sites, and of controllers. Other gateways hold none, since they may share this one's power.
 constexpr size_t kHoldersOfEachRole = 2;
+constexpr size_t kMostSettledRuns = 16;
 
 void add_connections(UnreadRecord& record, const Connections& connections) {
   std::map<std::pair<IpAddress, Endpoint>, UnreadRecord::Connections*> groups;
@@ -42,10 +48,24 @@ UnreadCopies::UnreadCopies(node::Node& node, admission::Custody& custody, proxy:
       custody_(custody),
       limbo_(limbo),
       keyring_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey)),
-      binding_("unconfirmed requests of " + node.self().name) {
+      binding_("unconfirmed requests of " + node.self().name),
+      settled_file_(node.directories().state / "settled-runs") {
+  std::ifstream lines(settled_file_);
+  for (std::uint64_t run = 0; lines >> run;) settled_runs_.push_back(run);
   limbo.inherit(permits_for(custody.unread_file().get()));
   limbo.on_listing(lifetime_.guard(std::bind_front(&UnreadCopies::tell, this)));
   node.mesh().on_receive(mesh::Topic::unread, lifetime_.guard(std::bind_front(&UnreadCopies::hear, this)));
+}
+
+UnreadCopies::~UnreadCopies() {
+  if (!has_told_of_requests_ || custody_.unread_file().get() > 0) return;
+  try {
+    settled_runs_.push_back(node_.mesh().run().value);
+    if (settled_runs_.size() > kMostSettledRuns) settled_runs_.pop_front();
+    write_file(settled_file_, fmt::format("{}\n", fmt::join(settled_runs_, "\n")));
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());
+  }
 }
 
 std::vector<proxy::SharedPermit> UnreadCopies::permits_for(size_t count) {
@@ -64,6 +84,7 @@ void UnreadCopies::hear(const mesh::Peer& from, ByteView sealed) {
   const std::optional<std::string> text = keyring_.open({}, binding_, as_text(sealed));
   UnreadRecord record;
   if (!text || !record.ParseFromString(*text) || record.requests() == 0) return;
+  if (std::ranges::count(settled_runs_, record.run()) > 0) return;
   if (record.boot() == custody_.unread_file().boot() || !honoured_.insert(*text).second) return;
   limbo_.inherit_from_earlier_boot(permits_for(record.requests()), connections_of(record));
 }
@@ -72,6 +93,8 @@ void UnreadCopies::tell(const Connections& connections) {
   UnreadRecord record;
   record.set_boot(custody_.unread_file().boot());
   record.set_requests(custody_.unread_file().get());
+  record.set_run(node_.mesh().run().value);
+  has_told_of_requests_ |= record.requests() > 0;
   add_connections(record, connections);
   const std::string whole = record.SerializeAsString();
 

@@ -5,6 +5,8 @@
 // a copy that it has not read. Copies are sealed, since a forged one could use up the gateway's permits.
 #pragma once
 
+#include <deque>
+
 #include "admission/custody.hpp"
 #include "ledger/keyring.hpp"
 #include "node/node.hpp"
@@ -17,6 +19,9 @@ class UnreadCopies {
   /// Gives `limbo` permits for the previous runs' requests: at once by this host's files, and again whenever
   /// a copy from before a reboot arrives.
   UnreadCopies(node::Node& node, admission::Custody& custody, proxy::Limbo& limbo);
+  UnreadCopies(const UnreadCopies&) = delete;
+  UnreadCopies& operator=(const UnreadCopies&) = delete;
+  ~UnreadCopies();
 
  private:
   void hear(const mesh::Peer& from, ByteView sealed);
@@ -29,6 +34,10 @@ class UnreadCopies {
   proxy::Limbo& limbo_;
   ledger::Keyring keyring_;
   std::string binding_;
+  /// The last runs that ended with nothing unread. A holder that was cut off may still have their records.
+  std::deque<std::uint64_t> settled_runs_;
+  Path settled_file_;
+  bool has_told_of_requests_ = false;
   /// A hash of the record that each node was last sent in its present session.
   std::map<config::NodeId, std::optional<size_t>> sent_;
   std::set<std::string> honoured_;
