@@ -90,6 +90,7 @@ def test_an_address_does_not_pass_in_archives_whose_windows_do_not_fit():
     assert body not in [answer.body for answer in download_together(mesh, body)]
 
 
+@pytest.mark.several_shards
 def test_clean_archives_arrive_though_their_windows_do_not_fit():
     mesh, body = Mesh(extra="[gateway]\nworkers = 1\n").up(), zstd(34, b"end")
     assert [answer.body for answer in download_together(mesh, body)] == [body] * 12

@@ -93,6 +93,7 @@ def test_a_client_may_start_again_behind_a_challenge():
     assert mesh.ask(key="pay", body=b"", headers={"Authorization": "Digest"}).label == "422 key_mismatch"
 
 
+@pytest.mark.several_shards
 def test_a_chain_of_declining_redirects_is_replayed_step_by_step():
     mesh, steps = Mesh(extra="[gateway.service.payments]\ndeclining_statuses = [307]\n").up(), ["/older?status=307&to=/old", "/old", "/pay"]
     mesh.handle_with(moved)

@@ -106,6 +106,7 @@ def test_a_client_may_refresh_its_token_after_a_router_has_added_a_slash():
     assert mesh.runs("pay") == 3
 
 
+@pytest.mark.both_tcps
 def test_a_long_upload_may_follow_a_redirect_that_left_it_unread():
     mesh, body = Mesh().up(), bytes(8_000_000)
     mesh.handle_with(lambda request: request.answer(307, b"", {"Location": "/pay", "Connection": "close"}))
@@ -195,6 +196,7 @@ def test_a_request_that_never_ran_gets_no_502():
     assert not [key for key, answer in detour_past(mesh, mesh.kill).items() if answer.status == 502 and not mesh.runs(key)]
 
 
+@pytest.mark.several_shards
 def test_a_request_that_left_a_frozen_host_for_another_runs_once():
     mesh = Mesh(THREE).up()
     answers = detour_past(mesh, lambda name: mesh.signal_all(name, signal.SIGSTOP))
