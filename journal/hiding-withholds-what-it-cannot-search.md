@@ -7,6 +7,7 @@ and a model tester had then found the next.
 **Decision.** What is recognised and cannot be searched, or reads in two ways, is withheld. No more formats will be added, and [the manual](../docs/hiding.md#formats) lists them.
 The defence that does not depend on the list is an application with no reachable address, so `seawall init` refuses a public one that `public_applications` does not name.
 Only `init` checks that, so an installed profile still loads. Documentation ranges count as public, as they do for masks.
+`init` cannot know what a host name will resolve to, so the gateway leaves a name's public addresses out. Refusing the whole answer would let a stray AAAA record stop a service.
 
 ## Checksums
 
@@ -19,7 +20,7 @@ Only `init` checks that, so an installed profile still loads. Documentation rang
 A PNG, a stored ZIP entry, an Avro file or a PDF's signature forbids edits whatever the type says.
 
 **Cost.** MessagePack or CBOR that names an address in a WebSocket, or without its type, was masked and is now withheld. A short record can parse as protobuf by chance, as one of our own
-samples of Thrift did, and is then masked. A JWT is still masked, which spoils its signature: to withhold it would cost a payment its answer for the sake of a cookie.
+samples of Thrift did, and is then masked. A JWT was at first still masked, lest a cookie cost a payment its answer; it is [now withheld too](bug-address-in-base64.md).
 
 ## Far ranges
 

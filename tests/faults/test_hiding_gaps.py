@@ -2,7 +2,6 @@
 import base64
 import bz2
 import gzip
-import hmac
 import http.client
 import io
 import lzma
@@ -128,6 +127,7 @@ def test_the_end_of_a_long_file_comes_alone():
     assert (answer.status, len(answer.body)) == (206, 100)
 
 
+@pytest.mark.several_shards
 def test_only_a_few_ranges_at_a_time_skip_much_of_a_body():
     mesh, size, go_on, answers = Mesh(extra="[gateway]\nworkers = 1\n").up(), 33 << 20, threading.Event(), []
 
@@ -239,19 +239,6 @@ def test_a_message_of_a_grpc_web_text_stream_does_not_wait_for_the_next():
 def test_an_address_does_not_pass_in_base64():
     mesh, address = mesh_that_serves(base64.b64encode)
     assert base64.b64encode(address) not in mesh.ask("/", method="GET").body
-
-
-@pytest.mark.open_bug("it is masked, since to withhold it would cost a payment its answer")
-def test_a_signed_token_that_names_an_address_is_withheld():
-    def token(address):
-        def word(data):
-            return base64.urlsafe_b64encode(data).rstrip(b"=")
-        signed = word(b'{"alg":"HS256"}') + b"." + word(b'{"iss":"http://%s"}' % address)
-        return signed + b"." + word(hmac.digest(b"key", signed, "sha256"))
-    mesh, address = mesh_that_serves(token)
-    answer, masked = mesh.ask(method="GET"), token(b"0.0.0.0".rjust(len(address), b"0"))
-    with excused_if(answer.status == 200 and answer.body.split(b".")[:2] == masked.split(b".")[:2]):
-        assert answer.status == 502
 
 
 @pytest.mark.parametrize("size", [10, 32], ids=["held", "spliced"])

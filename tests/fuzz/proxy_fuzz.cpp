@@ -3,6 +3,7 @@
 // coded body or a WebSocket's frames, they must lose an address that is planted in them, and nothing else.
 #include <cstdlib>
 
+#include "proxy/hiding/archive_start.hpp"
 #include "proxy/hiding/body_masker.hpp"
 #include "proxy/hiding/frame_masker.hpp"
 #include "proxy/http/parser.hpp"
@@ -81,6 +82,14 @@ std::optional<std::string> masked_body(std::string_view coding, const std::vecto
   return masker.output();
 }
 
+/// It holds the start of a file that bears no mask, or an address in base64.
+bool may_be_withheld(std::string text) {
+  if (!first_magic(text, false).bytes.empty()) return true;
+  TextMasker masker(kHider, kViewer);
+  masker.mask(text, true);
+  return masker.is_spoiled();
+}
+
 void check_hiding(const std::string& text, size_t read_size, std::string_view coding) {
   const std::string start = text.substr(0, text.size() / 2) + " 10.20.";
   const std::string rest = "1.23 " + text.substr(text.size() / 2);
@@ -90,7 +99,8 @@ void check_hiding(const std::string& text, size_t read_size, std::string_view co
   const test::Coder coder = test::make_coder(coding);
   const auto spliced = masked_body(coding, {coder("\n", test::Flush::yes), coder(start, test::Flush::yes),
                                             coder(rest, test::Flush::finish)});
-  const test::Decoded read = test::decoded(coding, spliced.value());
+  if (!spliced) return expect(may_be_withheld(start + rest));
+  const test::Decoded read = test::decoded(coding, *spliced);
   expect(read.is_whole && read.text == masked_text("\n" + start + rest, read_size));
   masked_body(coding, {text.substr(0, read_size), text.substr(std::min(read_size, text.size()))});
 }

@@ -275,13 +275,14 @@ TEST_F(Archives, AreSearchedInBase64HoweverThatIsWritten) {
   }
 }
 
-TEST_F(Archives, InBase64AreWithheldOnlyIfAMaskWouldSpoilThem) {
+TEST_F(Archives, InBase64AreWithheldOnlyIfTheyNameAnAddress) {
   const auto relayed_as_base64 = [&](const std::string& file) {
     return relayed(absl::Base64Escape(file), 7);
   };
   EXPECT_EQ(relayed_as_base64(stored_zip_entry("db at 10.0.0.40 failed")).step, Step::failed);
-  EXPECT_EQ(relayed_as_base64("%PDF-1.4 (db at 10.0.0.40 failed)").output,
-            absl::Base64Escape("%PDF-1.4 (db at 000.0.0.0 failed)"));
+  EXPECT_EQ(relayed_as_base64("%PDF-1.4 (db at 10.0.0.40 failed)").step, Step::failed);
+  const std::string clean = "%PDF-1.4 (db at 10.0.0.99 failed)";
+  EXPECT_EQ(relayed_as_base64(clean).output, absl::Base64Escape(clean));
 }
 
 TEST_F(Archives, AreSearchedInTheFramesOfAWebSocket) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/random.hpp"
+#include "proxy/hiding/base64.hpp"
 #include "proxy/hiding/body_masker.hpp"
 #include "tests/proxy_support/coder.hpp"
 
@@ -148,26 +149,31 @@ TEST_F(Hiding, ReadsBase64AtAnyPlaceInItsGroupsAndLines) {
       in_lines("\r\n"),
       in_lines("\\n"),
       in_lines("%0A")};
-  const auto in_parts = [&](const std::string& text, size_t cut) {
+  const auto spoils = [&](const std::string& text, size_t cut) {
     TextMasker masker(hider, viewer);
     std::string first = text.substr(0, cut);
     std::string rest = text.substr(cut);
     masker.mask(first, false);
+    if (masker.is_spoiled()) return true;
     masker.mask(rest, true);
-    return first + rest;
+    EXPECT_EQ(first + rest, text);
+    if (!masker.is_spoiled()) return false;
+    // Only the address's first character can have left. The added group makes every last word worth reading.
+    for (const Base64Text& reading : read_base64(first + "____MTEx____", false))
+      EXPECT_EQ(reading.decoded.find("10"), std::string::npos) << first;
+    return true;
   };
   for (const Encode& encode : encodings) {
     for (size_t lead = 0; lead < 50; ++lead) {
       const auto text = [&](const char* address) {
         return encode(std::string(lead, '?') + address + std::string(lead % 4, '>'));
       };
-      EXPECT_EQ(in_parts(text("10.20.1.23"), 0), text("0000.0.0.0"));
-      EXPECT_EQ(in_parts(text("fd00::17"), 0), text("000000::"));
-      // Only its first character can have left.
-      for (size_t cut = 1; cut < text("10.20.1.23").size(); ++cut) {
-        const std::string out = in_parts(text("10.20.1.23"), cut);
-        EXPECT_TRUE(out == text("0000.0.0.0") || out == text("1000.0.0.0")) << out << " " << cut;
-      }
+      EXPECT_TRUE(spoils(text("fd00::17"), 0));
+      const std::string named = text("10.20.1.23");
+      const std::string longer = text("10.20.1.230");
+      for (size_t cut = 0; cut < named.size(); ++cut) EXPECT_TRUE(spoils(named, cut)) << named << " " << cut;
+      for (size_t cut = 0; cut < longer.size(); ++cut)
+        EXPECT_FALSE(spoils(longer, cut)) << longer << " " << cut;
       for (const char* innocent : {"110.20.1.23", "10.20.1.230", "10.20.1.24", "127.0.0.1"})
         EXPECT_EQ(masked(text(innocent)), text(innocent));
     }

@@ -100,11 +100,11 @@ bool ArchiveSearch::search_entry(bool is_last) {
       entry.waiting.push_back({read_, decoded_});
     }
   }
-  // What stands plain in base64 is masked there, unless that would spoil a checksum.
-  const bool is_masked_later = entry.is_base64 && !inner_->has_checksum();
+  // What stands plain in base64 is found by the search of the text around it.
+  const bool is_searched_later = entry.is_base64 && !inner_->has_checksum();
   if (!inner_->step(text, entry.has_ended)) return false;
   const bool is_done = entry.has_ended && !inner_->is_busy();
-  if (!is_masked_later) entry.masker.mask(text, is_done);
+  if (!is_searched_later) entry.masker.mask(text, is_done);
   if (entry.masker.has_changed()) return false;
   entry.clean_text += text.size();
   for (; !entry.waiting.empty() && entry.waiting.front().text <= entry.clean_text; entry.waiting.pop_front())

@@ -69,25 +69,6 @@ std::string decode(std::span<const Letter> letters) {
 
 }  // namespace
 
-// No part of an address or of its mask makes one of the two letters that may be escaped. One that it shares
-// with a neighbour stays.
-std::vector<std::pair<size_t, char>> Base64Text::overwrite(size_t at, Text bytes) const {
-  std::vector<std::pair<size_t, char>> changes;
-  const size_t first_bit = 8 * at;
-  const size_t end_bit = first_bit + 8 * bytes.size();
-  for (size_t index = first_bit / 6; 6 * index < end_bit; ++index) {
-    unsigned value = letters[index].value;
-    for (size_t bit = std::max(6 * index, first_bit); bit < std::min(6 * index + 6, end_bit); ++bit) {
-      const unsigned place = 0x20U >> bit % 6;
-      value = (as_bytes(bytes)[bit / 8 - at] & 0x80U >> bit % 8) != 0 ? value | place : value & ~place;
-    }
-    if (value != letters[index].value &&
-        std::max<size_t>(value, letters[index].value) < kAlphanumerics.size())
-      changes.emplace_back(letters[index].offset, kAlphanumerics[value]);
-  }
-  return changes;
-}
-
 std::vector<Base64Text> read_base64(Text text, bool with_ipv6) {
   constexpr size_t kShortestWord = 10;
   std::vector<Base64Text> readings;

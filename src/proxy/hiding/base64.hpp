@@ -19,8 +19,9 @@ struct Base64Text {
   std::string decoded;
   std::vector<Letter> letters;
 
-  /// The letters of the text that change if `bytes` are written at that place of `decoded`.
-  [[nodiscard]] std::vector<std::pair<size_t, char>> overwrite(size_t at, std::string_view bytes) const;
+  /// Where the text has the two letters of that byte of `decoded`.
+  [[nodiscard]] size_t first_letter_of(size_t byte) const { return letters[8 * byte / 6].offset; }
+  [[nodiscard]] size_t last_letter_of(size_t byte) const { return letters[8 * byte / 6 + 1].offset; }
 };
 
 /// Each reading of a word in which there may be an address. Where its groups begin is not known.

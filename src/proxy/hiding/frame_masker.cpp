@@ -24,6 +24,7 @@ bool FrameMasker::mask(std::string_view& input, std::string& out) {
         std::string payload(input.substr(0, length));
         input.remove_prefix(length);
         control_.mask(payload, true);
+        if (control_.is_spoiled()) return false;
         frames_.back().head += payload;
         constexpr int kClose = 8;
         if ((head[0] & 0x0f) == kClose && !std::exchange(ends_message_, true) && !mask_data({}, out))

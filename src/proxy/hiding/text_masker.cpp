@@ -39,6 +39,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
   size_t copied = from;
   for (const Edit& edit : find_edits(part, from, is_last)) {
     if (edit.offset >= cut) break;
+    is_spoiled_ |= edit.spoils;
     if (edit.offset < copied) continue;
     masked.append(part, copied, edit.offset - copied).append(edit.text);
     copied = edit.offset + edit.length;
@@ -177,14 +178,13 @@ void TextMasker::add_wide_edits(std::string_view text, size_t from, std::vector<
   }
 }
 
-// A mask spoils a token's signature. A harmless address is not worth that.
+// Nothing shows whether a signature or checksum covers a word, so none is ever edited.
 void TextMasker::add_base64_edits(std::string_view text, size_t from, std::vector<Edit>& edits) {
   for (const Base64Text& reading : read_base64(text, hider_->with_ipv6(*viewer_))) {
     for (const Mention& mention : hider_->find(reading.decoded, *viewer_, guesses_)) {
       if (mention.may_be_identifier || is_harmless(mention)) continue;
-      for (const auto& [offset, letter] : reading.overwrite(mention.offset, padded_mask(mention))) {
-        if (offset >= from) edits.push_back({offset, 1, {letter}});
-      }
+      if (reading.last_letter_of(mention.offset + mention.length - 1) < from) continue;
+      edits.push_back({.offset = std::max(from, reading.first_letter_of(mention.offset)), .spoils = true});
     }
   }
 }

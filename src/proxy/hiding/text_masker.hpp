@@ -1,5 +1,5 @@
 // Masks the origins' addresses in a text that may come in parts. How it is cut does not change the result,
-// except that base64 may keep an address's first character, and a doubtful length may count.
+// except that an address's first character may leave in base64, and a doubtful length may count.
 #pragma once
 
 #include "proxy/hiding/hider.hpp"
@@ -43,6 +43,7 @@ class TextMasker {
     size_t offset = 0;
     size_t length = 0;
     std::string text;
+    bool spoils = false;
   };
 
   /// Notes what the next bytes of the text show of its format.

@@ -93,6 +93,10 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   ++context_.counters.answers(std::max(parser.head().status / 100, 2));
   if (policy.withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
   head_ = take_head();
+  if (field_masker_.is_spoiled()) {
+    warn_of_withholding(service_);
+    co_return Trouble{Refusal::outcome_unknown};
+  }
   add_date(head_);
   if (switches) co_return co_await relay_websocket();
 
@@ -132,7 +136,9 @@ Task<std::optional<Trouble>> Relay::read_final_head() {
     const int status = call_.answer().head().status;
     if (status >= 200 || status == 101) co_return std::nullopt;
     if (call_.is_delivered()) policy_->on_continue();
-    if (status != 100) co_await reply_.send_interim(take_head());  // the gateway has said that itself
+    if (status == 100) continue;  // the gateway has said that itself
+    const Head head = take_head();
+    if (!field_masker_.is_spoiled()) co_await reply_.send_interim(head);
   }
   co_return Trouble{Refusal::outcome_unknown};
 }
@@ -207,11 +213,11 @@ Task<Relay::Flow> Relay::advance(Instant until) {
   // What the application sends beyond the client's range may well end within a coded block.
   const bool is_enough = range_.cuts() && body_->keeps_places() ? range_.ends_within(body_->output().size())
                                                                 : step_ == BodyMasker::Step::done;
-  if (!is_enough) {
+  if (is_enough) mask_fields(parser.trailers());
+  if (!is_enough || field_masker_.is_spoiled()) {
     warn_of_withholding(service_);
     co_return Flow::cut;
   }
-  mask_fields(parser.trailers());
   if (body_->has_changed()) forget_exact_body(parser.trailers());
   co_return Flow::whole;
 }

@@ -37,7 +37,7 @@ class Replay {
     Step step = co_await begin_body(decodes);
     if (step == Step::failed && decodes && !is_short_of_memory_) step = co_await begin_body(false);
     if (is_short_of_memory_) co_return Trouble{Refusal::gateway_busy};
-    if (step == Step::failed) {
+    if (step == Step::failed || !mask_fields()) {
       spdlog::warn(
           "a stored answer was withheld: it cannot be searched for addresses, or one cannot be taken out");
       co_return Trouble{Refusal::key_answer_withheld};
@@ -79,13 +79,18 @@ class Replay {
   /// sent.
   bool hold(size_t being_sent) { return held_.grow_to(2 * stored_bytes_ + body_->held_bytes() + being_sent); }
 
-  void prepare_head() {
+  /// False if an address cannot be taken out of one.
+  bool mask_fields() {
     TextMasker fields(hider_, viewer_);
     fields.options.is_field = true;
     fields.mask(answer_.head.reason, true);
     fields.mask(answer_.head.fields);
     fields.mask(answer_.trailers);
     if (fields.has_changed()) answer_.head.set(kReplacedField, "true");
+    return !fields.is_spoiled();
+  }
+
+  void prepare_head() {
     body_->describe_changes(answer_.head);
     if (body_->has_changed() || body_->is_decoded()) forget_exact_body(answer_.trailers);
     answer_.head.set("Idempotent-Replayed", "true");
