@@ -30,4 +30,4 @@ and a shop may well pass its key on to the payments API. So a key is claimed in 
 A gateway cannot work out an account by another service's headers or certificates. Adding a name beside such a default needs `former_` lines.
 `ledger show` and `resolve` cover the service that they are given; `ledger lost` lists both entries.
 
-**Tests.** tests/faults/test_shared_addresses.py.
+**Tests.** tests/faults/test_shared_addresses.py. With the search in both scopes taken out, the four cases of a name that leaves or joins the default run their retry again.
