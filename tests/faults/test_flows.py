@@ -2,6 +2,8 @@
 import socket
 import time
 
+import pytest
+
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh, Service
 from rig.shell import background, require, sh, until
@@ -36,6 +38,7 @@ def test_a_port_is_used_again_at_once_after_an_aborted_download():
     assert tally(answers) == {"200": 400}
 
 
+@pytest.mark.several_shards
 def test_a_client_that_never_closes_leaves_flow_entries_for_others():
     mesh = Mesh()
     mesh.flows = 1000

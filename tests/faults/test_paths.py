@@ -168,6 +168,7 @@ def test_connections_outlive_a_move_in_mid_upload_away_from_a_site_with_a_full_q
 
 @pytest.mark.parametrize("is_killed", [False, True])
 @on_either_tcp
+@pytest.mark.several_shards
 def test_waiting_clients_outlive_their_sites_uplink_though_the_nearest_site_has_none(is_killed, tcp):
     mesh = Mesh(sites={"s1": [link(1, prefer=300)], "s2": [link(2, prefer=200)], "s3": [link(3)]}).up()
     require(until(lambda: len(mesh.router.routes()) == 3, 30), "a route is missing")
@@ -229,12 +230,14 @@ def reload_that_gives_a_waiting_clients_link_number_to_a_peer():
     return mesh, client, may_answer
 
 
+@pytest.mark.both_tcps
 def test_a_waiting_client_outlives_a_reload_that_gives_its_links_number_to_a_peer():
     _, client, may_answer = reload_that_gives_a_waiting_clients_link_number_to_a_peer()
     may_answer.set()
     assert is_answered(client)
 
 
+@pytest.mark.both_tcps
 def test_a_waiting_client_is_reset_after_a_reload_that_gives_its_links_number_to_a_peer():
     mesh, client, _ = reload_that_gives_a_waiting_clients_link_number_to_a_peer()
     for worker in mesh.workers("a1"):
