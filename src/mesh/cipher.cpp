@@ -4,11 +4,24 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "identity/openssl.hpp"
 #include "mesh/wire.hpp"
 
 namespace seawall::mesh {
+namespace {
 
+using identity::Aead;
 using identity::check_openssl;
+
+static_assert(wire::kTagBytes == Aead::kTagBytes);
+
+Aead::Nonce nonce_for(std::uint64_t counter) {
+  Aead::Nonce nonce{};
+  boost::endian::store_big_u64(nonce.data() + 4, counter);
+  return nonce;
+}
+
+}  // namespace
 
 Secret keyed_hash(ByteView key, ByteView message) {
   Secret hash{};
@@ -18,35 +31,18 @@ Secret keyed_hash(ByteView key, ByteView message) {
   return hash;
 }
 
-EVP_CIPHER_CTX* Cipher::start(std::uint64_t counter, ByteView header, bool encrypt) {
+const Aead& Cipher::key_for(std::uint64_t counter) {
   const std::uint64_t epoch = counter >> kCounterBitsPerKey;
   EpochKey& key = keys_[epoch % keys_.size()];
-  if (!key.context || key.epoch != epoch) {
-    key = {epoch, decltype(key.context)(EVP_CIPHER_CTX_new())};
+  if (!key.aead || key.epoch != epoch) {
     const Secret derived = keyed_hash(secret_, wire::view(wire::U64(epoch)));
-    check_openssl(
-        EVP_CipherInit_ex2(key.context.get(), EVP_aes_256_gcm(), derived.data(), nullptr, encrypt, nullptr),
-        "set a session key");
+    key = {epoch, std::make_unique<Aead>(Aead::Algorithm::aes_256_gcm, derived)};
   }
-  std::array<std::uint8_t, 12> nonce{};
-  boost::endian::store_big_u64(nonce.data() + 4, counter);
-  int size = 0;
-  check_openssl(
-      EVP_CipherInit_ex2(key.context.get(), nullptr, nullptr, nonce.data(), encrypt, nullptr) &&
-          EVP_CipherUpdate(key.context.get(), nullptr, &size, header.data(), static_cast<int>(header.size())),
-      "start a packet's cipher");
-  return key.context.get();
+  return *key.aead;
 }
 
 void Cipher::seal(std::uint64_t counter, ByteView header, std::span<std::uint8_t> body) {
-  EVP_CIPHER_CTX* context = start(counter, header, true);
-  std::uint8_t* tag = body.last(wire::kTagBytes).data();
-  int size = 0;
-  check_openssl(
-      EVP_CipherUpdate(context, body.data(), &size, body.data(), static_cast<int>(tag - body.data())) &&
-          EVP_CipherFinal_ex(context, tag, &size) &&
-          EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, wire::kTagBytes, tag),
-      "seal a packet");
+  key_for(counter).seal(nonce_for(counter), header, body);
 }
 
 std::optional<ByteView> Cipher::open(std::uint64_t counter, ByteView header, ByteView body,
@@ -56,17 +52,9 @@ std::optional<ByteView> Cipher::open(std::uint64_t counter, ByteView header, Byt
   if (epoch > newest_epoch_ + 1 || epoch + 1 < newest_epoch_) return std::nullopt;
   if (body.size() <= wire::kTagBytes || body.size() - wire::kTagBytes > out.size()) return std::nullopt;
 
-  const size_t plain_size = body.size() - wire::kTagBytes;
-  EVP_CIPHER_CTX* context = start(counter, header, false);
-  auto* tag = const_cast<std::uint8_t*>(body.data() + plain_size);
-  int size = 0;
-  if (EVP_CipherUpdate(context, out.data(), &size, body.data(), static_cast<int>(plain_size)) != 1 ||
-      EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, wire::kTagBytes, tag) != 1 ||
-      EVP_CipherFinal_ex(context, out.data(), &size) != 1) {
-    return std::nullopt;
-  }
+  if (!key_for(counter).open(nonce_for(counter), header, body, out.data())) return std::nullopt;
   newest_epoch_ = std::max(newest_epoch_, epoch);
-  return out.first(plain_size);
+  return out.first(body.size() - wire::kTagBytes);
 }
 
 }  // namespace seawall::mesh

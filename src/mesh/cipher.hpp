@@ -3,10 +3,11 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <optional>
 
 #include "base/bytes.hpp"
-#include "identity/openssl.hpp"
+#include "identity/aead.hpp"
 
 namespace seawall::mesh {
 
@@ -29,11 +30,11 @@ class Cipher {
                                std::span<std::uint8_t> out);
 
  private:
-  EVP_CIPHER_CTX* start(std::uint64_t counter, ByteView header, bool encrypt);
+  const identity::Aead& key_for(std::uint64_t counter);
 
   struct EpochKey {
     std::uint64_t epoch = 0;
-    identity::Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> context;
+    std::unique_ptr<identity::Aead> aead;
   };
 
   Secret secret_;

@@ -11,6 +11,7 @@
 #include <csignal>
 
 #include "http/server.hpp"
+#include "identity/aead.hpp"
 #include "mesh/udp_mesh.hpp"
 #include "node/api_relay.hpp"
 
@@ -23,6 +24,7 @@ using config::Role;
 constexpr Duration kNotice = 3s;
 
 identity::Profile load_profile(Role role, const Path& folder, bool is_understudy) {
+  identity::Aead::check_processor();
   identity::Profile profile = identity::Profile::load(folder);
   profile.is_understudy = is_understudy;
   if (profile.self.role != role) {

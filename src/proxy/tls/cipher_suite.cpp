@@ -7,15 +7,19 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "identity/aead.hpp"
 #include "identity/openssl.hpp"
 
 namespace seawall::proxy {
 namespace {
 
+using identity::Aead;
 using identity::check_openssl;
 using identity::Owned;
 
-constexpr std::array kCiphers = {"AES-128-GCM", "AES-256-GCM", "ChaCha20-Poly1305"};
+constexpr std::array kCiphers = {Aead::Algorithm::aes_128_gcm, Aead::Algorithm::aes_256_gcm,
+                                 Aead::Algorithm::chacha20_poly1305};
+static_assert(CipherSuite::kTagBytes == Aead::kTagBytes);
 
 OSSL_PARAM bytes_parameter(const char* name, const void* bytes, size_t size) {
   return OSSL_PARAM_construct_octet_string(name, const_cast<void*>(bytes), size);
@@ -23,44 +27,22 @@ OSSL_PARAM bytes_parameter(const char* name, const void* bytes, size_t size) {
 
 }  // namespace
 
-// Algorithms are fetched once, because OpenSSL's lookup by name costs more than a record.
+// Algorithms are fetched once, because OpenSSL's lookup by name costs more than a derivation.
 struct CipherSuite::Library {
   explicit Library(Id id)
-      : hash_name(id == Id::aes_256_gcm_sha384 ? "SHA384" : "SHA256"),
+      : cipher(kCiphers.at(static_cast<size_t>(id))),
+        hash_name(id == Id::aes_256_gcm_sha384 ? "SHA384" : "SHA256"),
         secret_bytes(id == Id::aes_256_gcm_sha384 ? 48 : 32) {
-    const Owned<EVP_CIPHER, EVP_CIPHER_free> algorithm(
-        EVP_CIPHER_fetch(nullptr, kCiphers.at(static_cast<size_t>(id)), nullptr));
     const std::array parameters{digest(), OSSL_PARAM_construct_end()};
-    check_openssl(algorithm && hmac &&
-                      EVP_CipherInit_ex2(cipher.get(), algorithm.get(), nullptr, nullptr, 1, nullptr) == 1 &&
-                      EVP_MAC_CTX_set_params(hmac.get(), parameters.data()) == 1,
+    check_openssl(hmac && EVP_MAC_CTX_set_params(hmac.get(), parameters.data()) == 1,
                   "set up a cipher suite");
-    key_bytes = EVP_CIPHER_get_key_length(algorithm.get());
   }
 
   OSSL_PARAM digest() { return OSSL_PARAM_construct_utf8_string(OSSL_ALG_PARAM_DIGEST, hash_name.data(), 0); }
 
-  bool run(bool encrypts, const Key& key, const Nonce& nonce, std::string_view header, std::string_view text,
-           char* into) const {
-    int written = 0;
-    return EVP_CipherInit_ex2(cipher.get(), nullptr, key.data(), nonce.data(), encrypts ? 1 : 0, nullptr) ==
-               1 &&
-           EVP_CipherUpdate(cipher.get(), nullptr, &written, as_bytes(header).data(),
-                            static_cast<int>(header.size())) == 1 &&
-           EVP_CipherUpdate(cipher.get(), reinterpret_cast<unsigned char*>(into), &written,
-                            as_bytes(text).data(), static_cast<int>(text.size())) == 1;
-  }
-
-  [[nodiscard]] bool finish() const {
-    unsigned char nothing = 0;
-    int written = 0;
-    return EVP_CipherFinal_ex(cipher.get(), &nothing, &written) == 1;
-  }
-
+  Aead::Algorithm cipher;
   std::string hash_name;
   size_t secret_bytes;
-  size_t key_bytes = 0;
-  Owned<EVP_CIPHER_CTX, EVP_CIPHER_CTX_free> cipher{EVP_CIPHER_CTX_new()};
   Owned<EVP_MAC_CTX, EVP_MAC_CTX_free> hmac{
       EVP_MAC_CTX_new(Owned<EVP_MAC, EVP_MAC_free>(EVP_MAC_fetch(nullptr, "HMAC", nullptr)).get())};
   Owned<EVP_KDF, EVP_KDF_free> prf{EVP_KDF_fetch(nullptr, "TLS1-PRF", nullptr)};
@@ -76,7 +58,7 @@ CipherSuite::CipherSuite(Id id) : library_(std::make_unique<Library>(id)) {}
 CipherSuite::~CipherSuite() = default;
 
 size_t CipherSuite::key_bytes() const {
-  return library_->key_bytes;
+  return Aead::key_bytes(library_->cipher);
 }
 
 size_t CipherSuite::secret_bytes() const {
@@ -84,20 +66,14 @@ size_t CipherSuite::secret_bytes() const {
 }
 
 void CipherSuite::seal(const Key& key, const Nonce& nonce, std::string_view header, std::span<char> text) {
-  std::array tag{bytes_parameter(OSSL_CIPHER_PARAM_AEAD_TAG, text.data() + text.size(), kTagBytes),
-                 OSSL_PARAM_construct_end()};
-  check_openssl(library_->run(true, key, nonce, header, {text.data(), text.size()}, text.data()) &&
-                    library_->finish() && EVP_CIPHER_CTX_get_params(library_->cipher.get(), tag.data()) == 1,
-                "encrypt a record");
+  Aead(library_->cipher, key)
+      .seal(nonce, as_bytes(header), {reinterpret_cast<std::uint8_t*>(text.data()), text.size() + kTagBytes});
 }
 
 bool CipherSuite::open(const Key& key, const Nonce& nonce, std::string_view header, std::string_view sealed,
                        char* into) {
-  const std::string_view text = sealed.substr(0, sealed.size() - kTagBytes);
-  const std::array tag{bytes_parameter(OSSL_CIPHER_PARAM_AEAD_TAG, sealed.data() + text.size(), kTagBytes),
-                       OSSL_PARAM_construct_end()};
-  return library_->run(false, key, nonce, header, text, into) &&
-         EVP_CIPHER_CTX_set_params(library_->cipher.get(), tag.data()) == 1 && library_->finish();
+  return Aead(library_->cipher, key)
+      .open(nonce, as_bytes(header), as_bytes(sealed), reinterpret_cast<std::uint8_t*>(into));
 }
 
 void CipherSuite::expand(const Secret& secret, std::string_view label, std::span<std::uint8_t> out) {
