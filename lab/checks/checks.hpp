@@ -32,6 +32,7 @@ report::Promise check_survivors(const std::vector<Displaced>& displaced);
 /// Why the run says nothing about the product. Empty if it is valid.
 std::vector<std::string> find_invalidity(const Summary& sum);
 void add_score(const Summary& sum, report::Report& report);
+void add_fault_costs(const Summary& sum, report::Report& report);
 /// After add_score().
 void add_origins_load(const Summary& sum, report::Report& report);
 

@@ -85,6 +85,7 @@ report::Report merge(std::vector<Summary> parts) {
   report.refusals = sum.counts.refusals;
   report.timeline.moves = sum.counts.moves;
   add_score(sum, report);
+  add_fault_costs(sum, report);
   add_origins_load(sum, report);
   return report;
 }

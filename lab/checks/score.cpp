@@ -75,6 +75,7 @@ void count_score(const Run& run, Summary& summary) {
   summary.trouble = find_trouble(run);
   const report::Trouble scored = report::scored_window(run.length_s, summary.trouble);
   summary.counts.seconds.resize(run.length_s);
+  summary.counts.lost_outcomes.resize(run.length_s);
   for (const RequestStory& story : run.requests) {
     const std::optional<size_t> second = run.second_of(story.request->at);
     if (story.request->purpose != history::Purpose::scheduled || !second) continue;
@@ -82,6 +83,8 @@ void count_score(const Run& run, Summary& summary) {
     if (const history::Attempt* answer = story.right_answer())
       wait_ms = to_milliseconds(answer->at - story.request->at);
     add_request(summary.counts.seconds[*second], wait_ms);
+    if (!wait_ms && std::ranges::count(story.attempts, "key_outcome_lost", &history::Attempt::reason) > 0)
+      ++summary.counts.lost_outcomes[*second];
     if (*second < scored.from_s || *second >= scored.until_s) continue;
     add_request(summary.counts.everyone, wait_ms);
     count_groups(story, wait_ms, summary.counts);

@@ -17,6 +17,7 @@ BOOST_DESCRIBE_STRUCT(GroupCounts, (), (requests, waits))
 /// Every number here is the sum of the parts' numbers, and so is each entry of a list.
 struct Counts {
   std::vector<GroupCounts> seconds;
+  std::vector<std::uint64_t> lost_outcomes;  ///< By the second in which they were due.
   GroupCounts everyone;
   GroupCounts new_connections;
   GroupCounts established_connections;
@@ -37,9 +38,9 @@ struct Counts {
   std::vector<report::Series> received_from_bots;
 };
 BOOST_DESCRIBE_STRUCT(Counts, (),
-                      (seconds, everyone, new_connections, established_connections, without_timestamps,
-                       small_mtu, merchants, networks, added_waits, lateness, without_outcome, connections,
-                       clients, refusals, moves, received, received_from_bots))
+                      (seconds, lost_outcomes, everyone, new_connections, established_connections,
+                       without_timestamps, small_mtu, merchants, networks, added_waits, lateness,
+                       without_outcome, connections, clients, refusals, moves, received, received_from_bots))
 
 /// The connections that one site fault, announcement change or shift displaced. Those that sent only to dead
 /// sites count neither way.

@@ -220,6 +220,17 @@ struct Event {
 };
 BOOST_DESCRIBE_STRUCT(Event, (), (at_s, until_s, text))
 
+/// Of the clean requests that were due from a fault until the next one, or the run's end.
+struct FaultCost {
+  double at_s = 0;
+  std::string fault;
+  int impact_s = 0;                 ///< Seconds in which over 2% were not on time.
+  std::uint64_t missed = 0;         ///< Not on time.
+  std::uint64_t failed = 0;         ///< Of those, never answered.
+  std::uint64_t lost_outcomes = 0;  ///< Of those, told `key_outcome_lost`.
+};
+BOOST_DESCRIBE_STRUCT(FaultCost, (), (at_s, fault, impact_s, missed, failed, lost_outcomes))
+
 struct Timeline {
   Series on_time;
   Series wait_ms_p99;
@@ -264,6 +275,7 @@ struct Report {
   std::optional<Group> small_mtu;
   std::optional<Group> merchants;
   std::vector<Comparison> comparisons;
+  std::vector<FaultCost> fault_costs;
 
   std::optional<Promises> promises;
   std::optional<Connections> connections;
@@ -281,8 +293,8 @@ BOOST_DESCRIBE_STRUCT(Report, (),
                        scored_from_s, scored_until_s, clock_error_ms, zero_ns, on_time, on_time_worst_5s,
                        on_time_last_60s, answered, recovery_s, wait_ms, added_wait_ms, requests,
                        networks_under_90, new_connections, established_connections, without_timestamps,
-                       small_mtu, merchants, comparisons, promises, connections, clients, refusals, steering,
-                       rules, flood, resources, cpu, timeline))
+                       small_mtu, merchants, comparisons, fault_costs, promises, connections, clients,
+                       refusals, steering, rules, flood, resources, cpu, timeline))
 
 /// Writes report.json, timeline.json and report.html into the directory.
 void write_report(const Report& report, const Path& directory);

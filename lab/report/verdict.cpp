@@ -35,6 +35,16 @@ std::string score_rows(const Report& report) {
   return text;
 }
 
+std::string fault_rows(const Report& report) {
+  std::string text;
+  for (const FaultCost& cost : report.fault_costs) {
+    text += row(fmt::format("At {:.0f} s", cost.at_s),
+                fmt::format("{} s of impact, {} missed, {} failed, {} lost outcomes: {:.60}", cost.impact_s,
+                            cost.missed, cost.failed, cost.lost_outcomes, cost.fault));
+  }
+  return text;
+}
+
 std::string figure_rows(const Report& report) {
   const Steering& steering = report.steering;
   std::string text =
@@ -132,7 +142,8 @@ std::string verdict_text(const Report& report) {
                   report.modelled ? "modelled" : fmt::format("real packets at 1:{}", report.scale));
   if (report.flood_scale.value_or(report.scale) != report.scale)
     text.insert(text.size() - 2, fmt::format(", the flood at 1:{}", *report.flood_scale));
-  text += score_rows(report) + figure_rows(report) + cpu_rows(report) + resource_rows(report);
+  text += score_rows(report) + fault_rows(report) + figure_rows(report) + cpu_rows(report) +
+          resource_rows(report);
   if (const auto& promises = report.promises) {
     text += "\n" + promise_rows("1. Exactly once, in order", promises->exactly_once);
     text += promise_rows("2. Rules within 2 s, never backwards", promises->rules);

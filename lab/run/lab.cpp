@@ -89,10 +89,10 @@ world::NodeOptions Lab::prepare_nodes() {
   if (trunk_) trunk_->share_mesh_directory();
   if (!options_.disks.empty())
     std::filesystem::create_directory_symlink(options_.disks, world::inside("disks"));
-  const bool clock_jumps = std::ranges::any_of(options_.scenario.events, [](const scenario::Event& event) {
-    return event.action == scenario::Action::clock;
+  const bool needs_preload = std::ranges::any_of(options_.scenario.events, [](const scenario::Event& event) {
+    return event.action == scenario::Action::clock || event.action == scenario::Action::slow_disk;
   });
-  return {options_.program, options_.out / "logs", options_.interactive || clock_jumps,
+  return {options_.program, options_.out / "logs", options_.interactive || needs_preload,
           mesh_settings(options_)};
 }
 

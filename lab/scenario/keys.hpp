@@ -140,6 +140,8 @@ void visit_keys(Event& event, auto& key) {
       return key("service_ms", event.service_ms, kServiceMs);
     case Action::clock:
       return key("offset_s", event.offset_s, {-1e10, 1e10});
+    case Action::slow_disk:
+      return key("delay_ms", event.delay_ms, {0, 60'000});
     case Action::pause:
     case Action::drain:
     case Action::remove:

@@ -169,6 +169,7 @@ Event read_event(TomlTable table, const Scenario& scenario) {
   }
   if (event.action == Action::degrade) require_either(table, "loss", "delay_ms");
   if (event.action == Action::clock) table.require("offset_s");
+  if (event.action == Action::slow_disk) table.require("delay_ms");
   const auto all_are = [&](NodeKind kind) {
     return std::ranges::all_of(event.targets, [&](const Target& target) { return target.kind == kind; });
   };

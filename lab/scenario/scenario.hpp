@@ -179,7 +179,8 @@ enum class Action : std::uint8_t {
   demand,
   slow,
   clock,
-  remove
+  remove,
+  slow_disk
 };
 enum class Disk : std::uint8_t { kept, empty, old };
 

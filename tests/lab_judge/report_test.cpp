@@ -40,6 +40,28 @@ TEST(Score, CountsFromTheFirstTroubleUntil30SecondsAfterTheLast) {
   EXPECT_EQ(report.recovery_s, 14);
 }
 
+TEST(Score, EachFaultBearsWhatWasMissedUntilTheNext) {
+  Story story;
+  late_between(story, 29, 34);
+  story.fault(history::Action::pause, {history::NodeKind::site, 1}, 30, 31);
+  story.fault(history::Action::kill, {history::NodeKind::gateway, 1}, 30.2, 31);
+  story.fault(history::Action::kill, {history::NodeKind::gateway, 2}, 60, 61);
+  story.open(4);
+  for (const double at_s : {5.0, 70.0, 70.5}) story.refused(at_s);
+  story.add(history::Request{.at = at(80), .id = 5000});
+  story.add(history::Attempt{.at = at(80.1),
+                             .sent = at(80),
+                             .request = 5000,
+                             .connection = 2,
+                             .position = 3,
+                             .status = 409,
+                             .reason = "key_outcome_lost"});
+  story.close(90);
+  EXPECT_THAT(story.judge().fault_costs,
+              ElementsAre(testing::FieldsAre(30, "pause site1; kill gateway 1", 5, 50, 0, 0),
+                          testing::FieldsAre(60, "kill gateway 2", 2, 3, 3, 1)));
+}
+
 TEST(Steering, ReversalsAreCountedOnEachLink) {
   Story story;
   double at_s = 10;

@@ -33,9 +33,9 @@ struct Events : LabTest {
   }
 
   /// From a client, in seconds.
-  [[nodiscard]] double wait_for_answer() const {
-    return std::stod(
-        run_checked(script("curl -sS -o /dev/null -w '%{time_total}' --cacert $SEAWALL_CA $SEAWALL_URL")));
+  [[nodiscard]] double wait_for_answer(const std::string& options = "") const {
+    return std::stod(run_checked(
+        script("curl -sS -o /dev/null -w '%{time_total}' --cacert $SEAWALL_CA $SEAWALL_URL " + options)));
   }
 
   /// How long a host takes to reach the first controller's API, or nothing if it cannot.
@@ -103,6 +103,12 @@ TEST_F(Events, BefallProcessesClocksAndTheBackhaul) {
   lab({"do", "power_off", "site:2"});
   EXPECT_TRUE(announces(2)) << "its neighbours notice only when the hold time runs out";
   EXPECT_TRUE(eventually([&] { return !announces(2); }));
+}
+
+TEST_F(Events, SlowDisksHoldUpAPayment) {
+  lab({"do", "slow_disk", "gateway:all", "delay_ms=1500", "for_s=5"});
+  EXPECT_GT(wait_for_answer("-d x -H Idempotency-Key:$SRANDOM"), 1.5);
+  EXPECT_TRUE(eventually([&] { return wait_for_answer("-d x -H Idempotency-Key:$SRANDOM") < 1.5; }));
 }
 
 TEST_F(Events, AGatewayIsDeletedFromTheMeshAndAddedBackEmpty) {

@@ -38,7 +38,8 @@ TEST(Scenario, AnEmptyFileIsTheMissionWithoutAnAttack) {
 
 TEST(Scenario, ShippedFilesSurviveBeingWrittenAndReadAgain) {
   int files = 0;
-  for (const auto& file : std::filesystem::directory_iterator(test::source_path("scenarios"))) {
+  for (const auto& file : std::filesystem::recursive_directory_iterator(test::source_path("scenarios"))) {
+    if (file.is_directory()) continue;
     const std::string text = to_toml(load_scenario(file.path()));
     EXPECT_EQ(to_toml(parse(text)), text) << file.path();
     ++files;

@@ -4,6 +4,7 @@
 /** @typedef {{name: string, count: number}} Tally */
 /** @typedef {{at_s: number, kind: string, summary: string, history: string[]}} Violation */
 /** @typedef {{owner: string, role: string, cores: number, us_per_request: number, busiest_thread: number}} RoleCost */
+/** @typedef {{at_s: number, fault: string, impact_s: number, missed: number, failed: number, lost_outcomes: number}} FaultCost */
 
 function drawHeader() {
   const broken = PROMISES.filter(([key]) => report.promises?.[key].violations > 0).length;
@@ -125,6 +126,12 @@ function drawGroups() {
   return html("div", { class: "card wide" }, table(rows, ["", "Requests", "On time", "Answered", "Wait p50", "p99", "p99.9"]));
 }
 
+function drawFaultCosts() {
+  const rows = report.fault_costs.map((/** @type {FaultCost} */ cost) =>
+    [cost.fault, whole(cost.at_s, " s"), whole(cost.impact_s, " s"), whole(cost.missed), whole(cost.failed), whole(cost.lost_outcomes)]);
+  return html("div", { class: "card wide" }, table(rows, ["Fault", "At", "Impact", "Missed", "Failed", "Lost outcomes"]));
+}
+
 function drawCpu() {
   const rows = report.cpu.roles.map((/** @type {RoleCost} */ cost) =>
     [`${cost.owner}: ${cost.role}`, cost.cores.toFixed(2), whole(cost.us_per_request, " µs"), percent(cost.busiest_thread)]);
@@ -135,6 +142,7 @@ function drawFigures() {
   const { steering, flood, connections = {}, refusals = {}, rules = {} } = report;
   return html("section", { class: "figures" },
     report.new_connections && drawGroups(),
+    report.fault_costs?.length > 0 && drawFaultCosts(),
     report.cpu && drawCpu(),
     figureCard("Score", [
       ["Scored", `${whole(report.scored_from_s)} s to ${whole(report.scored_until_s)} s`], ["Worst 5 s", percent(report.on_time_worst_5s)],

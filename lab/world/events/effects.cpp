@@ -40,6 +40,7 @@ std::string detail_of(const scenario::Event& event) {
     return fmt::format("loss = {}, delay_ms = {}", event.loss, event.delay_ms);
   if (event.action == Action::shift) return fmt::format("share = {}", event.share);
   if (event.action == Action::clock) return fmt::format("offset_s = {}", event.offset_s);
+  if (event.action == Action::slow_disk) return fmt::format("delay_ms = {}", event.delay_ms);
   if (event.action == Action::slow)
     return fmt::format("service_ms = [{}, {}]", event.service_ms.median, event.service_ms.p99);
   if (event.action == Action::demand && event.rps) return fmt::format("rps = {}", *event.rps);
@@ -143,6 +144,8 @@ void Effects::change_nodes(const Incident& incident) {
     Node& node = world_.fleet().at(index);
     if (event.action == Action::clock) {
       node.shift_clock(incident.undone ? -event.offset_s : event.offset_s);
+    } else if (event.action == Action::slow_disk) {
+      node.delay_syncs((incident.undone ? -event.delay_ms : event.delay_ms) / 1000);
     } else if (!incident.undone) {
       node.impose(event.action);
       // A whole site takes its routers with it, and its neighbours wait for their hold time.

@@ -4,10 +4,11 @@
 #include <fcntl.h>
 
 #include "base/error.hpp"
+#include "lab/preload/dials.hpp"
 #include "lab/world/mesh/console.hpp"
 
 namespace seawall::embedded {
-std::string_view shifted_clock();
+std::string_view preload_library();
 }
 
 namespace seawall::lab::world {
@@ -18,9 +19,9 @@ using scenario::Action;
 
 constexpr Duration kRestartDelay = 1s;
 
-Path clock_library() {
-  Path path = inside("shifted-clock.so");
-  if (!fs::exists(path)) write_file(path, embedded::shifted_clock());
+Path library_file() {
+  Path path = inside("preload.so");
+  if (!fs::exists(path)) write_file(path, embedded::preload_library());
   return path;
 }
 
@@ -45,7 +46,7 @@ std::vector<std::string> jumbo_frames(const Layout& layout, const Station& own) 
 Node::Node(const Layout& layout, StationIndex station, Wire& wire, const NodeOptions& options)
     : layout_(layout), index_(station), station_(layout.stations()[station]), wire_(wire), options_(options) {
   fs::create_directories(disk());
-  if (options.settable_clock) shift_clock(0);
+  if (options.preloads) write_dials();
   power_on();
 }
 
@@ -53,7 +54,7 @@ Path Node::disk() const {
   return inside("disks") / station_.name;
 }
 
-Path Node::clock_file() const {
+Path Node::dials_file() const {
   return inside("disks") / (station_.name + ".clock");
 }
 
@@ -100,9 +101,8 @@ void Node::start() {
   Command command{.arguments = {options_.program, std::string(to_string(station_.role)), "--config",
                                 config_of(station_.name), "--state", disk(), "--runtime", "/run/seawall"},
                   .output = log()};
-  if (options_.settable_clock) {
-    command.environment = {"LD_PRELOAD=" + clock_library().string(),
-                           "SHIFTED_CLOCK=" + clock_file().string()};
+  if (options_.preloads) {
+    command.environment = {"LD_PRELOAD=" + library_file().string(), "LAB_DIALS=" + dials_file().string()};
   }
   process_ = host_->start(std::move(command));
   draining_ = false;
@@ -158,9 +158,18 @@ void Node::lift(Action action) {
 
 void Node::shift_clock(double seconds) {
   clock_shift_ += from_seconds(seconds);
-  const std::int64_t shift_ns = clock_shift_.count();
-  const UniqueFd file(::open(clock_file().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
-  check_errno(::write(file.get(), &shift_ns, sizeof shift_ns), "set a node's clock");
+  write_dials();
+}
+
+void Node::delay_syncs(double seconds) {
+  sync_delay_ += from_seconds(seconds);
+  write_dials();
+}
+
+void Node::write_dials() const {
+  const preload::Dials dials{clock_shift_.count(), sync_delay_.count()};
+  const UniqueFd file(::open(dials_file().c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0644));
+  check_errno(::write(file.get(), &dials, sizeof dials), "set a node's dials");
 }
 
 void Node::copy_disk(const Path& copy) const {

@@ -14,7 +14,7 @@ namespace seawall::lab::world {
 struct NodeOptions {
   Path program;  ///< `seawall`
   Path logs;
-  bool settable_clock = false;  ///< Loads lab/clock into the process, which shift_clock() needs.
+  bool preloads = false;  ///< Loads lab/preload, which shift_clock() and delay_syncs() need.
   std::vector<Settings> settings;
 };
 
@@ -31,6 +31,8 @@ class Node {
   void impose(scenario::Action action);
   void lift(scenario::Action action);
   void shift_clock(double seconds);
+  /// Adds to the time that each sync of its disk takes.
+  void delay_syncs(double seconds);
   /// Cuts a drain short, by a second SIGTERM.
   void hurry();
 
@@ -56,7 +58,8 @@ class Node {
   [[nodiscard]] Path log() const { return options_.logs / (station_.name + ".log"); }
 
  private:
-  [[nodiscard]] Path clock_file() const;
+  void write_dials() const;
+  [[nodiscard]] Path dials_file() const;
   [[nodiscard]] std::vector<CableIndex> cables() const { return layout_.cables_at(index_); }
   [[nodiscard]] bool is_under(scenario::Action action) const { return faults_.contains(action); }
   [[nodiscard]] bool is_told_to_leave() const {
@@ -82,6 +85,7 @@ class Node {
   Instant start_after_;
   std::optional<Path> next_disk_;
   Duration clock_shift_{};
+  Duration sync_delay_{};
 };
 
 /// The stations on this machine.

@@ -1,31 +1,20 @@
-// Loaded into a node with LD_PRELOAD, to give it a wall clock that the lab can shift. Linux has namespaces
-// for the monotonic clocks only. The shift is a count of nanoseconds in the file $SHIFTED_CLOCK, which is
-// mapped, so it takes effect at once. Monotonic time and timers are untouched.
+// A wall clock that the lab can shift. Linux has namespaces for the monotonic clocks only. Monotonic time and
+// timers are untouched.
 #include <dlfcn.h>
-#include <fcntl.h>
 #include <pthread.h>
-#include <sys/mman.h>
 #include <sys/time.h>
-#include <unistd.h>
 
-#include <atomic>
-#include <cstdint>
 #include <cstdlib>
 #include <ctime>
+
+#include "dials.hpp"
 
 namespace {
 
 constexpr std::int64_t kBillion = 1'000'000'000;
 
 std::int64_t shift_ns() {
-  static const void* const mapped = [] {
-    const char* path = std::getenv("SHIFTED_CLOCK");
-    const int file = path != nullptr ? ::open(path, O_RDONLY | O_CLOEXEC) : -1;
-    const void* memory = ::mmap(nullptr, sizeof(std::int64_t), PROT_READ, MAP_SHARED, file, 0);
-    ::close(file);
-    return memory;
-  }();
-  return mapped == MAP_FAILED ? 0 : static_cast<const std::atomic<std::int64_t>*>(mapped)->load();
+  return seawall::lab::preload::dials().clock_shift_ns;
 }
 
 int read_true_clock(clockid_t clock, timespec* now) {
