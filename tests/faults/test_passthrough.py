@@ -40,3 +40,15 @@ def test_a_killed_shards_client_reads_a_reset_and_no_end_of_the_stream():
     client.sock.settimeout(20)
     with pytest.raises(ConnectionResetError):
         client.sock.recv(1)
+
+
+@pytest.mark.several_shards
+def test_connections_that_cannot_be_evicted_do_not_save_a_hoarders():
+    mesh = Mesh(services=[Service(), carried()], extra="[gateway]\nmax_connections = 100\n").up()
+    open_to(mesh, 1).close()
+    links = [mesh.client("100.64.1.1", service=1) for _ in range(40)]
+    hoard = [mesh.client("100.64.1.2") for _ in range(15)]
+    others = [mesh.client() for _ in range(42)]
+    require(all(client.ask().status == 200 for client in links + hoard + others), "the gateway did not fill")
+    assert until(lambda: any(client.was_closed() for client in hoard), 10)
+    assert not any(client.was_closed() for client in links + others)

@@ -94,7 +94,7 @@ void Shard::count_refusal(const IpAddress& client, bool has_room) {
 void Shard::accept(std::uint64_t flow, const Endpoint& client, size_t service,
                    std::unique_ptr<proxy::Transport> transport) {
   const std::string& name = node_.config().services[service].name;
-  admission_.on_opened(flow, client.address);
+  admission_.on_opened(flow, client.address, server_.can_evict(name));
   server_.adopt(flow, name, client, std::move(transport), is_protected(client.address));
 }
 
