@@ -9,7 +9,8 @@ Forwarding::Forwarding(node::Node& node, filter::Dataplane& dataplane, flows::Ar
   const config::Machine& site = *node.config().find_machine(node.self().id);
   const auto neighbours = ReplySender::describe(site, std::vector<announce::Session>(site.neighbours.size()));
   for (size_t index = 0; index < dataplane.queue_count(); ++index)
-    threads_.push_back(std::make_unique<ForwardingThread>(node, index, dataplane, *tunnels_, neighbours));
+    threads_.push_back(
+        std::make_unique<ForwardingThread>(node, index, dataplane, *tunnels_, routers_, neighbours));
 }
 
 void Forwarding::update(const config::Machine& site, const std::vector<announce::Session>& sessions) {
@@ -20,8 +21,7 @@ void Forwarding::update(const config::Machine& site, const std::vector<announce:
 bool Forwarding::has_next_hop(flows::Link link) const {
   const ReplySender::Neighbour& neighbour = (*neighbours_)[link];
   const auto knows_a_router = [link](const auto& thread) { return thread->has_third_party(link); };
-  return neighbour.is_up && ((neighbour.address.is_v4() && !neighbour.is_route_server) ||
-                             std::ranges::any_of(threads_, knows_a_router));
+  return neighbour.is_up && (neighbour.is_next_hop() || std::ranges::any_of(threads_, knows_a_router));
 }
 
 std::vector<flows::Link> Forwarding::dead_ends() const {

@@ -30,6 +30,7 @@ class Forwarding final : flows::Edge {
   filter::Dataplane& dataplane_;
   std::optional<std::vector<ReplySender::Neighbour>> neighbours_;  // from the first update on
   std::optional<flows::SiteEnd> tunnels_;
+  SharedRouters routers_;
   std::vector<std::unique_ptr<ForwardingThread>> threads_;
 };
 

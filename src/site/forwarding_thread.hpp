@@ -15,7 +15,7 @@ class ForwardingThread {
  public:
   /// An exception in the thread is thrown again from the node's loop.
   ForwardingThread(node::Node& node, size_t index, filter::Dataplane& dataplane, flows::SiteEnd& tunnels,
-                   std::vector<ReplySender::Neighbour> neighbours);
+                   SharedRouters& routers, std::vector<ReplySender::Neighbour> neighbours);
   ~ForwardingThread();
 
   [[nodiscard]] bool has_third_party(flows::Link link) const { return replies_.has_third_party(link); }

@@ -35,8 +35,9 @@ std::vector<ReplySender::Neighbour> ReplySender::describe(const config::Machine&
   return neighbours;
 }
 
-ReplySender::ReplySender(Loop& loop, std::vector<Neighbour> neighbours)
+ReplySender::ReplySender(Loop& loop, SharedRouters& routers, std::vector<Neighbour> neighbours)
     : loop_(loop),
+      routers_(routers),
       ip_socket_(open_for_replies(AF_INET, IPPROTO_RAW)),
       frame_socket_(open_for_replies(AF_PACKET, 0)),
       neighbours_(std::move(neighbours)) {}
@@ -52,7 +53,19 @@ void ReplySender::update(std::vector<Neighbour> neighbours) {
 void ReplySender::note(const filter::CleanPacket& packet, Instant now) {
   if (!is_forwarded(packet.verdict)) return;
   paths_.note(packet, now);
-  has_third_party_[packet.link].store(paths_.latest(packet.link) != nullptr, std::memory_order_relaxed);
+  const ReturnPaths::Path* path = paths_.latest(packet.link);
+  if (path != nullptr && now >= next_shared_[packet.link] && packet.link < neighbours_.size()) {
+    next_shared_[packet.link] = now + 1s;
+    routers_.note(neighbours_[packet.link].address, *path);
+  }
+  has_third_party_[packet.link].store(path != nullptr, std::memory_order_relaxed);
+}
+
+void ReplySender::take_shared_routers() {
+  for (size_t link = 0; link < neighbours_.size(); ++link) {
+    if (neighbours_[link].is_next_hop()) continue;
+    if (const auto path = routers_.find(neighbours_[link].address)) paths_.set_latest(link, *path);
+  }
 }
 
 void ReplySender::send(ByteView ip, flows::Link link) {
@@ -67,9 +80,9 @@ void ReplySender::send(ByteView ip, flows::Link link) {
   if (link < neighbours_.size() && neighbours_[link].is_up) {
     const Neighbour& neighbour = neighbours_[link];
     if (const ReturnPaths::Path* path = paths_.find(client, link)) return send_by(*path, ip);
-    if (neighbour.address.is_v4() && !neighbour.is_route_server && paths_.latest(link) == nullptr)
-      return send_to_speaker(link, ip);
+    if (neighbour.is_next_hop() && paths_.latest(link) == nullptr) return send_to_speaker(link, ip);
   }
+  if (std::exchange(took_shared_, *turn_) != *turn_) take_shared_routers();
   link = default_link();
   const ReturnPaths::Path* path = paths_.find(client, link);
   if (path == nullptr) path = paths_.latest(link);

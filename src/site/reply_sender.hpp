@@ -7,7 +7,7 @@
 #include "base/unique_fd.hpp"
 #include "filter/core/layout.hpp"
 #include "flows/tunnel.hpp"
-#include "site/return_paths.hpp"
+#include "site/shared_routers.hpp"
 
 namespace seawall::site {
 
@@ -18,12 +18,15 @@ class ReplySender {
     bool is_transit = false;
     bool is_route_server = false;
     bool is_up = false;
+
+    /// Otherwise only a client's packet shows where replies must go.
+    [[nodiscard]] bool is_next_hop() const { return address.is_v4() && !is_route_server; }
   };
   /// By link.
   static std::vector<Neighbour> describe(const config::Machine& site,
                                          const std::vector<announce::Session>& sessions);
 
-  ReplySender(Loop& loop, std::vector<Neighbour> neighbours);
+  ReplySender(Loop& loop, SharedRouters& routers, std::vector<Neighbour> neighbours);
 
   /// Call when the neighbours, or the state of their sessions, have changed.
   void update(std::vector<Neighbour> neighbours);
@@ -44,6 +47,7 @@ class ReplySender {
     size_t size;
   };
 
+  void take_shared_routers();
   /// The link that is likeliest to reach any client.
   [[nodiscard]] flows::Link default_link() const;
   void send_to_speaker(flows::Link link, ByteView ip);
@@ -51,6 +55,9 @@ class ReplySender {
   void flush();
 
   Loop& loop_;
+  SharedRouters& routers_;
+  std::array<Instant, filter::kMaxNeighbours + 1> next_shared_{};
+  Instant took_shared_;  // the last turn in which it did
   UniqueFd ip_socket_;
   UniqueFd frame_socket_;
   std::vector<Neighbour> neighbours_;

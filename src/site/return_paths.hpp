@@ -18,6 +18,8 @@ class ReturnPaths {
   };
 
   void note(const filter::CleanPacket& packet, Instant now);
+  /// For a packet that another thread has carried.
+  void set_latest(filter::LinkIndex link, const Path& path) { latest_[link] = path; }
   /// Null if the link's speaker carried this client, or it has not been seen there lately.
   [[nodiscard]] const Path* find(std::uint32_t client, filter::LinkIndex link) const;
   /// Null unless the link's speaker has brought a packet within the last second, so a router that has been

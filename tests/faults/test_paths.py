@@ -200,6 +200,25 @@ def test_a_waiting_client_outlives_the_restart_of_a_drained_site_whose_session_i
     assert is_answered(client)
 
 
+def test_every_thread_of_a_site_whose_session_is_over_ipv6_answers_once_one_has_seen_a_client():
+    mesh = Mesh(sites={"s1": [link(1, address="2001:db8:1::1", local_address="2001:db8:1::2")]})
+    mesh.router.config = mesh.router.config.replace("ipv4 { import", "ipv4 { extended next hop on; import")
+    sh("ethtool -L up1 rx 2", "s1")
+    mesh.up()
+    clients, speaker, may_answer = [mesh.client() for _ in range(12)], mesh.client(), threading.Event()
+    require(speaker.ask().status == 200, "the client is not served")
+    mesh.handle_with(lambda request: (request.read_body(), request.key and may_answer.wait(60), request.answer()))
+    for n, client in enumerate(clients):
+        client.connect().sendall(request_bytes(key=f"pay-{n}"))
+    require(until(lambda: all(mesh.runs(f"pay-{n}") for n in range(12)), 10), "the requests did not arrive")
+    time.sleep(0.5)  # they are acknowledged
+    mesh.must("restart s1")
+    mesh.await_ready()
+    require(speaker.ask().status == 200, "the site does not serve")
+    may_answer.set()
+    assert all(map(is_answered, clients))
+
+
 def waiting_client(mesh):
     """Returns it, and an event that lets the application answer."""
     client, may_answer = mesh.client(), threading.Event()
