@@ -215,10 +215,12 @@ void Limbo::inherit_from_earlier_boot(const std::vector<SharedPermit>& permits,
 
 void Limbo::review(const std::function<Traffic(const Endpoint&)>& traffic_at) {
   std::string lines;
+  on_record_.clear();
   for (const auto& [application, prober] : probers_) {
     const Traffic traffic = traffic_at(application);
     prober->set_last_read(traffic.last_read);
     if (!prober->is_passed_over()) continue;
+    on_record_.insert(application);
     WeakPermits held(orphans_.held().begin(), orphans_.held().end());
     prober->list_held(held);
     lines += fmt::format("{} {}\n", application.to_string(), traffic.unread + held.size());
@@ -242,7 +244,8 @@ void Limbo::on_silence(const Endpoint& application) {
 
 bool Limbo::bars(const Endpoint& application) const {
   const Prober* prober = find(application);
-  return prober != nullptr && (prober->is_deaf() || prober->doubts_previous_run());
+  return prober != nullptr &&
+         (prober->is_deaf() || prober->doubts_previous_run() || on_record_.contains(application));
 }
 
 std::vector<Endpoint> Limbo::backlogged() const {

@@ -81,6 +81,8 @@ class Limbo {
   Loop& loop_;
   std::optional<Path> record_;
   std::optional<std::string> recorded_;
+  /// Those in the record stay barred, since the next run takes them to have been sent no more.
+  std::set<Endpoint> on_record_;
   /// The most that the previous run left unread at each application that it had barred.
   std::map<Endpoint, size_t> left_unread_;
   std::map<Endpoint, std::unique_ptr<Prober>> probers_;
