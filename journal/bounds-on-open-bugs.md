@@ -16,9 +16,9 @@ These are of 0.3.0. Each fault test ran once or twice, and shared two cores with
 
 | Test | Target | Measured | Bound |
 | --- | --- | --- | --- |
-| `slow_server_that_says_100`, least use | 95% | 96.0 to 96.4% | 70%, and 95% in the median span |
+| `slow_server_that_says_100`, least use | 95% | 96.0 to 96.4% | 85%, and 95% in the median span |
 | `slow_silent_server`, `cap_by_default` | 95% | 60.2% | 55% |
-| `draining_origin_uses` | 95% | 99.7%, 100% | 80% in the mean span |
+| `draining_origin_uses` | 95% | 99.7%, 100% | 80% |
 | `one_long_poll`, permits kept | 1 | 4 | 4 |
 | `leave_all_of_the_cap`, served of 80 | 80 | 31 | 20 |
 | `full_of_pools_has_further`, served | | 64%, 65%; the rest reset | 55% |
@@ -40,7 +40,8 @@ The filter's two bugs are already at or near their worst: 36 of 40 clients are l
 
 - The first bounds on the worst span were 85% for `slow_server_that_says_100`, and 80% for `draining_origin_uses`. With seven tests on six cores, 0.4.0's programs gave 83.6% and 71.7%.
   To tell load from a regression, both releases ran side by side, four tests on two cores. The first test gave 56 to 96% on 0.3.0 and 52 to 95% on 0.4.0, in six runs each. The second gave 2 to 26% and 0 to 20%
-  in four, and no figure in two. So the worst span follows the machine's load in both, and those two bounds were widened.
+  in four, and no figure in two. So the worst span follows the machine's load in both, and those two bounds were widened, to 70% and to a mean of 80%.
+  A second reader put them back: they had been moved because they failed, and that mean would excuse two seconds with no request at all. Both tests need cores of their own.
 - `site_was_starved` was expected at 2.3 s: the site's pause of 0.8 s, and the stay of 1.5 s. But pauses of 0, 0.3, 0.8 and 1.2 s gave 1.51, 1.84, 2.99 and 2.97 s, with 0, 2, 4 and 4 retransmissions.
   So after the longer pauses the request arrives only with TCP's next repeat.
 - A slow silent server uses two thirds of its cap on average, but 60% in its worst 5 s, since its permits come back in waves.

@@ -10,4 +10,4 @@
 
 A reset does not take back what has already reached the application's kernel: Linux lets that be read. So it cannot replace holding the permit.
 
-**Test.** `test_requests_that_were_given_up_in_a_partition_never_arrive` in `tests/faults/test_cap.py`, and `Pools.AWorkersDeathResetsItsRequests`.
+**Test.** `test_requests_that_were_given_up_in_a_partition_never_arrive` in `tests/faults/test_cap.py`, and `Pools.AWorkersDeathResetsARequestThatIsOnItsWay`.

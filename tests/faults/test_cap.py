@@ -62,7 +62,7 @@ def use_of_cap(kind, expect=True):
 def test_a_slow_server_that_says_100_uses_95_percent_of_its_cap(kind):
     uses, _ = use_of_cap(kind)
     require(statistics.median(uses) >= 0.95, "most spans fell short, which busy cores do not excuse")
-    with excused_if(min(uses) >= 0.7):  # a stall of 1.5 s
+    with excused_if(min(uses) >= 0.85):  # a stall of half a second
         assert min(uses) >= 0.95
 
 

@@ -314,7 +314,7 @@ def test_a_draining_origin_uses_its_cap():
     require(not idle.was_closed(), "the drain ended early")
     times = [receipt.time - began for receipt in mesh.receipts if receipt.origin == "a"]
     spans = [sum(start < moment <= start + 5 for moment in times) for start in range(8, 20)]
-    with excused_if(sum(spans) / len(spans) >= 0.8 * 5 * 60):  # guests come in waves, and busy cores deepen a trough
+    with excused_if(min(spans) >= 0.8 * 5 * 60):  # a second between two waves of guests
         assert min(spans) >= 0.95 * 5 * 60
 
 

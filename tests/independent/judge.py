@@ -87,8 +87,13 @@ class Judge:
         """Whether an answer was cut while it came from an application that died, or through another origin that failed."""
         receipts = [self.received[cut["attempt"]] for cut in self.h["cut"]
                     if cut["attempt"] in self.received and self.sends[cut["attempt"]]["conn"] == close["conn"]]
-        return any(o.action == "dead" or r["guest"] for r in receipts
+        return any(o.action == "dead" or self.away(r) for r in receipts
                    for o in self.world.faults(f"gateway:{GATEWAYS.index(r['peer'])}", r["t"], close["t"], 0))
+
+    def away(self, receipt: Record) -> bool:
+        """Whether it took a detour, other than to a sibling of its connection's gateway."""
+        home = self.gateway_of.get(self.sends[receipt["attempt"]]["conn"])
+        return receipt["guest"] and (home is None or home // 2 != receipt["origin"])
 
     def drained(self, close: Record) -> bool:
         """A draining gateway closes idle connections. A request that crosses that close must reach no application."""
