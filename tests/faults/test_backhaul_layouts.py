@@ -1,8 +1,12 @@
 """A site's rules against leaks must leave every way of reaching the mesh that its operator has chosen."""
+import socket
+from contextlib import suppress
+
 import pytest
 
 from rig.mesh import Mesh
-from rig.shell import sh, spawn, until
+from rig.shell import inside, require, sh, spawn, until
+from test_backhaul import leaked, watch_transit
 
 
 def lead_backhaul_through_the_transit(mesh):
@@ -61,3 +65,23 @@ def test_a_controller_may_run_on_a_sites_host(layout):
     spawn("c-1", f"{mesh.command('c-1')} controller", "s1")
     mesh.start("a1", "s1")
     assert_works(mesh.await_service())
+
+
+def test_a_node_on_a_sites_host_sends_by_an_uplink_only_while_that_is_routed_to_another_node():
+    mesh = Mesh().up()
+    watch_transit()
+    own, route = mesh.address["c-1"], f"{mesh.address['a1']}/32 via 198.18.1.1"
+    sh(f"ip address add {own}/32 dev lo", "s1")
+
+    def leaves():
+        before = leaked()
+        with inside("s1"), socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as udp, suppress(PermissionError):
+            udp.bind((own, 0))
+            udp.sendto(b"?", ("198.51.100.7", 9))
+            return until(lambda: leaked() > before, 1)
+        return False
+    assert not until(leaves, 2)
+    sh(f"ip route add {route}", "s1")
+    require(until(leaves, 10), "the uplink was not allowed")
+    sh(f"ip route del {route}", "s1")
+    assert until(lambda: not leaves(), 10)
