@@ -1,4 +1,5 @@
 """A change in what an application's name resolves to must not expose it, or undo its hiding or its trial."""
+import socket
 import threading
 from pathlib import Path
 
@@ -7,7 +8,7 @@ import pytest
 from rig.application import Application, Request
 from rig.client import request_bytes
 from rig.mesh import Mesh
-from rig.shell import require, sh, until
+from rig.shell import inside, require, sh, until
 
 OTHER = "10.0.0.200"
 
@@ -93,3 +94,19 @@ def test_a_names_public_address_gets_requests_only_while_it_is_listed():
     mesh.init()
     mesh.reload("a1")
     assert until(lambda: body() != b"public", 10)
+
+
+def test_a_name_server_that_hangs_holds_up_no_other_part_of_a_reload():
+    mesh = Mesh()
+    sh("echo 'hosts: dns' > nsswitch.conf; printf 'nameserver 127.0.0.1\\noptions timeout:30\\n' > resolv.conf")
+    sh("for file in resolv.conf nsswitch.conf; do mount --bind $file /etc/$file; done")
+    with inside("a1"):
+        name_server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    name_server.bind(("127.0.0.1", 53))
+    mesh.up().handle_with(lambda request: request.answer(body=f"at {OTHER}".encode()))
+    require(mesh.ask(method="GET").body == f"at {OTHER}".encode(), "the address is hidden already")
+    mesh.edit = lambda text: text.replace(f"{mesh.address['app-a']}:", "shop.internal:")
+    mesh.extra = f'[gateway]\nhidden_addresses = ["{OTHER}"]\n'
+    mesh.init()
+    mesh.reload("a1")
+    assert until(lambda: mesh.ask(method="GET").body == b"at 0.0.0.0", 5)

@@ -43,9 +43,9 @@ TEST(Resolver, FollowsANameAndKeepsItsAddressesThroughBadAnswers) {
   };
 
   resolver.configure(mesh, {3}, now);
-  EXPECT_TRUE(resolver.is_starting());
+  EXPECT_TRUE(resolver.is_starting(application));
   EXPECT_TRUE(answer(kFirst.v4()));
-  EXPECT_FALSE(resolver.is_starting());
+  EXPECT_FALSE(resolver.is_starting(application));
   for (const std::uint32_t address : {kFirst.v4(), 0U, 0xcb007101U}) EXPECT_FALSE(answer(address));
   EXPECT_THAT(resolver.addresses(application), ElementsAre(kFirst));
   EXPECT_TRUE(answer(kSecond.v4()));

@@ -84,9 +84,10 @@ bool Resolver::collect(const std::string& text, Name& name) {
     found = name.answer.get();
     require_outside(announced_, text, found);
   } catch (const std::exception& error) {
-    if (std::exchange(name.resolves, false) != false && name.is_own)
+    const std::optional<bool> resolved = std::exchange(name.resolves, false);
+    if (resolved != false && name.is_own)
       spdlog::warn("{}; keeping its {} known addresses", error.what(), name.addresses.size());
-    return false;
+    return !resolved.has_value();
   }
   name.resolves = true;
   const bool leaves_others_out = leave_out_exposed(text, name, found);
@@ -109,9 +110,9 @@ bool Resolver::leave_out_exposed(const std::string& text, Name& name, std::set<I
   return name.left_out != before;
 }
 
-bool Resolver::is_starting() const {
-  return std::ranges::any_of(names_,
-                             [](const auto& entry) { return entry.second.is_own && !entry.second.resolves; });
+bool Resolver::is_starting(const config::Application& application) const {
+  const auto* name = std::get_if<std::string>(&application.host);
+  return name != nullptr && names_.contains(*name) && !names_.at(*name).resolves.has_value();
 }
 
 std::set<IpAddress> Resolver::addresses(const config::Application& application) const {

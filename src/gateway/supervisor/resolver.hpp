@@ -33,10 +33,10 @@ class Resolver {
 
   /// Follows the names of all origins, since all their addresses are hidden.
   void configure(const config::MeshConfig& mesh, config::NodeId gateway, Instant now);
-  /// Begins and collects look-ups. True if any addresses have changed.
+  /// Begins and collects look-ups. True if any addresses have changed, or a first look-up has ended.
   bool poll(Instant now);
-  /// Whether the first look-up of one of this origin's names is still under way.
-  [[nodiscard]] bool is_starting() const;
+  /// Whether the first look-up of its name is still under way.
+  [[nodiscard]] bool is_starting(const config::Application& application) const;
 
   /// From the last look-up that gave any. Those that would expose this origin are left out.
   [[nodiscard]] std::set<IpAddress> addresses(const config::Application& application) const;

@@ -127,6 +127,17 @@ wire::Setup make_setup(const node::Node& node) {
   return setup;
 }
 
+void keep_applications(const wire::Setup& present, wire::Setup& next) {
+  const auto identity = [](const wire::Service& service) {
+    return std::tuple(service.name(), service.keys().edition(), service.application_name(),
+                      service.has_passthrough(), service.passthrough().proxy_protocol());
+  };
+  for (wire::Service& service : *next.mutable_services()) {
+    const auto same = std::ranges::find(present.services(), identity(service), identity);
+    if (same != present.services().end()) *service.mutable_applications() = same->applications();
+  }
+}
+
 void set_applications(wire::Setup& setup, const config::MeshConfig& mesh, config::NodeId gateway,
                       const Resolver& resolver) {
   std::set<IpAddress> hidden(mesh.gateway.hidden_addresses.begin(), mesh.gateway.hidden_addresses.end());
@@ -142,10 +153,11 @@ void set_applications(wire::Setup& setup, const config::MeshConfig& mesh, config
 
   const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(gateway)->origin);
   for (wire::Service& service : *setup.mutable_services()) {
-    service.clear_applications();
-    const auto own = origin.applications.find(service.name());
-    if (own == origin.applications.end()) continue;
-    for (const config::Application& application : own->second) {
+    const auto found = origin.applications.find(service.name());
+    const auto own = found != origin.applications.end() ? found->second : std::vector<config::Application>();
+    if (std::ranges::none_of(own, std::bind_front(&Resolver::is_starting, &resolver)))
+      service.clear_applications();
+    for (const config::Application& application : own) {
       for (const IpAddress& address : resolver.addresses(application)) {
         const std::string text = Endpoint{address, application.port}.to_string();
         if (std::ranges::count(service.applications(), text) == 0) service.add_applications(text);

@@ -21,7 +21,11 @@ void check_replacements(const proxy::wire::Setup& present, const proxy::wire::Se
 /// Loads every service, and throws as that does. Applications that have a host name are left out.
 proxy::wire::Setup make_setup(const node::Node& node);
 
-/// Gives each service its applications at that gateway's origin, and hides those of all origins.
+/// Hands on the applications of each service that is still the same one, and reaches them in the same way.
+void keep_applications(const proxy::wire::Setup& present, proxy::wire::Setup& next);
+
+/// Gives each service its applications at that gateway's origin, and hides those of all origins. One
+/// with a name that has yet to be looked up also keeps those that it has.
 void set_applications(proxy::wire::Setup& setup, const config::MeshConfig& mesh, config::NodeId gateway,
                       const Resolver& resolver);
 

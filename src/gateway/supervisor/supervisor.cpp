@@ -141,14 +141,14 @@ void Supervisor::reload() {
   try {
     proxy::wire::Setup next = setup_for(node_, shards_.size());
     check_replacements(setup_, next);
+    keep_applications(setup_, next);
     setup_ = std::move(next);
   } catch (const Error& error) {
     throw Error("keeping the present certificates and applications: {}", error.what());
   }
   ticket_keys_.publish(setup_);
   follow_applications();
-  owes_setup_ = true;
-  share_setup(Clock::now());
+  share_setup();
   if (const size_t needed = shards_needed(node_.config().gateway); needed != shards_.size())
     spdlog::warn("this gateway keeps its {} shards until a restart, which will give it {}", shards_.size(),
                  needed);
@@ -160,11 +160,7 @@ void Supervisor::follow_applications() {
   set_applications(setup_, described_, node_.self().id, resolver_);
 }
 
-// Shards keep the applications that they have until a reload's new names have been looked up.
-void Supervisor::share_setup(Instant now) {
-  owes_setup_ |= resolver_.poll(now);
-  if (!owes_setup_ || (has_started_ && resolver_.is_starting())) return;
-  owes_setup_ = false;
+void Supervisor::share_setup() {
   set_applications(setup_, described_, node_.self().id, resolver_);
   applications_.reconfigure(setup_);
   wire::Orders orders;
@@ -283,7 +279,7 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
 
 void Supervisor::tick(Instant now) {
   is_dismissed_ = dismissal_.is_in_force(now);
-  share_setup(now);
+  if (resolver_.poll(now)) share_setup();
   has_started_ |= shards_.ready_count() == shards_.size();
   advance_drain(now);
   share_partners();

@@ -53,7 +53,7 @@ class Supervisor {
   void ban(const IpAddress& source, Duration lifetime);
   void reload();
   void follow_applications();
-  void share_setup(Instant now);
+  void share_setup();
   void advance_drain(Instant now);
   void share_partners();
   void share_backlogs();
@@ -76,7 +76,6 @@ class Supervisor {
   proxy::wire::Setup setup_;
   config::MeshConfig described_;  // as it was for setup_, which a failed reload leaves
   Resolver resolver_;
-  bool owes_setup_ = false;
   TicketKeys ticket_keys_{node_.mesh(), setup_};
   proxy::wire::Conditions conditions_;
   std::uint64_t partners_digest_ = 0;
