@@ -1,5 +1,8 @@
 // A shard's process: its tunnel, and the Shard that serves the tunnel's clients.
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
+
+#include <cstdlib>
 
 #include "base/landlock.hpp"
 #include "flows/shard_end.hpp"
@@ -9,8 +12,23 @@
 #include "proxy/descriptor_budget.hpp"
 
 namespace seawall::gateway {
+namespace {
+
+/// A request touches dozens of objects that have not been used for seconds, each on a page of its own.
+/// tcmalloc keeps a freed block and cuts later ones from it, so they inherit the advice. Only what is used
+/// takes memory.
+void put_heap_on_huge_pages() {
+  constexpr size_t kHugePageBytes = size_t{2} << 20;
+  constexpr size_t kHeapBytes = size_t{512} << 20;
+  void* heap = std::aligned_alloc(kHugePageBytes, kHeapBytes);
+  madvise(heap, kHeapBytes, MADV_HUGEPAGE);
+  std::free(heap);
+}
+
+}  // namespace
 
 void run_shard() {
+  put_heap_on_huge_pages();
   node::ShardNode node;
   std::optional<flows::ShardEnd> tunnel;
   Shard shard(node, [&](std::uint64_t flow) { tunnel->release({flow}); });
