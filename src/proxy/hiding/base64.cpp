@@ -8,6 +8,7 @@
 
 #include "base/bytes.hpp"
 #include "proxy/coding/base64_letters.hpp"
+#include "proxy/hiding/lanes.hpp"
 #include "proxy/hiding/spelling.hpp"
 
 namespace seawall::proxy {
@@ -21,16 +22,21 @@ bool in_address(char c, bool with_ipv6) {
   return absl::ascii_isdigit(c) || c == '.' || c == '-' || c == ':' || (with_ipv6 && absl::ascii_isxdigit(c));
 }
 
+bool is_group_of_address(Text group, bool with_ipv6) {
+  if (group.size() < kGroup || !std::ranges::all_of(group, absl::ascii_isalnum)) return false;
+  std::uint32_t bits = 0;
+  for (const char c : group) bits = bits << 6 | value_of(c);
+  const auto fits = [&](int shift) { return in_address(static_cast<char>(bits >> shift), with_ipv6); };
+  return fits(16) && fits(8) && fits(0);
+}
+
 /// Every address fills a group of letters, and so few other groups look like that.
 bool has_group_of_address(Text text, bool with_ipv6) {
-  for (size_t at = 0; at + kGroup <= text.size(); ++at) {
-    if (static_cast<std::uint8_t>(text[at] - 'L') > (with_ipv6 ? 'Z' : 'O') - 'L') continue;
-    const Text group = text.substr(at, kGroup);
-    if (!std::ranges::all_of(group, absl::ascii_isalnum)) continue;
-    std::uint32_t bits = 0;
-    for (const char c : group) bits = bits << 6 | value_of(c);
-    const auto fits = [&](int shift) { return in_address(static_cast<char>(bits >> shift), with_ipv6); };
-    if (fits(16) && fits(8) && fits(0)) return true;
+  for (size_t at = 0; at + kGroup <= text.size(); at += Lanes::kCount) {
+    for (std::uint64_t starts = Lanes(text.substr(at)).within('L', with_ipv6 ? 'Z' : 'O'); starts != 0;
+         starts &= starts - 1) {
+      if (is_group_of_address(text.substr(at + std::countr_zero(starts), kGroup), with_ipv6)) return true;
+    }
   }
   return false;
 }

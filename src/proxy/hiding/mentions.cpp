@@ -7,9 +7,9 @@
 #include <array>
 #include <bit>
 #include <charconv>
-#include <cstring>
 #include <optional>
 
+#include "proxy/hiding/lanes.hpp"
 #include "proxy/hiding/neighbours.hpp"
 #include "proxy/hiding/spelling.hpp"
 #include "proxy/http/text.hpp"
@@ -190,22 +190,14 @@ std::optional<Mention> read_at(Text text, size_t anchor, bool with_ipv6, Wanted 
   return read(read_big_ip_cookie, anchor + 1);
 }
 
-constexpr size_t kLanes = 64;
-constexpr size_t kPlacesPerStep = kLanes - 9;  // the rest is what the last of them looks at
+constexpr size_t kPlacesPerStep = Lanes::kCount - 9;  // the rest is what the last of them looks at
 
 /// Classifies 64 bytes at once, and rules out nearly every place: amounts, dates and times among the rest.
 /// Returns a bit for each anchor.
-std::uint64_t find_anchors(const char* text, bool with_ipv6) {
-  using Lanes = std::uint8_t __attribute__((vector_size(kLanes)));
-  using Bits = bool __attribute__((ext_vector_type(kLanes)));
-  Lanes bytes;
-  std::memcpy(&bytes, text, kLanes);
-  const auto within = [&](std::uint8_t first, std::uint8_t last) {
-    return __builtin_bit_cast(
-        std::uint64_t,
-        __builtin_convertvector(bytes - first <= static_cast<std::uint8_t>(last - first), Bits));
-  };
-  const auto is = [&](std::uint8_t byte) { return within(byte, byte); };
+std::uint64_t find_anchors(Text text, bool with_ipv6) {
+  const Lanes lanes(text);
+  const auto within = [&](std::uint8_t first, std::uint8_t last) { return lanes.within(first, last); };
+  const auto is = [&](std::uint8_t byte) { return lanes.is(byte); };
   const std::uint64_t digit = within('0', '9');
   const std::uint64_t zero = is('0');
   const std::uint64_t separator = within('-', '.');
@@ -232,15 +224,10 @@ std::uint64_t find_anchors(const char* text, bool with_ipv6) {
 }  // namespace
 
 std::vector<Mention> find_mentions(std::string_view text, bool with_ipv6, Wanted is_wanted) {
-  static_assert(std::endian::native == std::endian::little);
   std::vector<Mention> mentions;
   size_t taken = 0;
   for (size_t at = 0; at < text.size(); at += kPlacesPerStep) {
-    std::array<char, kLanes> padded;
-    const bool is_short = text.size() - at < kLanes;
-    if (is_short) text.copy((padded = {}).data(), kLanes, at);
-    for (std::uint64_t bits = find_anchors(is_short ? padded.data() : &text[at], with_ipv6); bits != 0;
-         bits &= bits - 1) {
+    for (std::uint64_t bits = find_anchors(text.substr(at), with_ipv6); bits != 0; bits &= bits - 1) {
       const size_t anchor = at + std::countr_zero(bits);
       const auto mention = anchor < taken ? std::nullopt : read_at(text, anchor, with_ipv6, is_wanted);
       if (!mention || mention->offset < taken) continue;
