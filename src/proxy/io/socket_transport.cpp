@@ -85,6 +85,7 @@ void SocketTransport::shutdown() {
 }
 
 void SocketTransport::reset_on_close(bool reset) {
+  if (std::exchange(resets_on_close_, reset) == reset) return;
   const linger option{.l_onoff = reset ? 1 : 0, .l_linger = 0};
   setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &option, sizeof option);
 }

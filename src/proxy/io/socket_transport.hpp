@@ -36,6 +36,7 @@ class SocketTransport final : public Transport {
   bool readable_ = false;
   bool writable_ = false;
   bool closing_ = false;  // a FIN or an error may be waiting behind the data
+  bool resets_on_close_ = false;
   bool reset_seen_ = false;
   bool was_ended_by_peer_ = false;
   bool failed_ = false;
