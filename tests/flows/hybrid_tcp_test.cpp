@@ -52,6 +52,16 @@ TEST_F(HybridTcps, NeedNoSocketForOrdinaryExchanges) {
   EXPECT_EQ(tcp().handovers(), 0);
 }
 
+TEST_F(HybridTcps, NeedASocketForALongAnswerOnlyIfAPartIsLost) {
+  const Call made = call();
+  ASSERT_TRUE(arrives(made.server.socket, made.client, std::string(30'000, 'a')));
+  ASSERT_TRUE(carries(made.client, made.server.socket, "again"));
+  EXPECT_EQ(tcp().handovers(), 0);
+  delivers = [count = 0](ByteView ip) mutable { return segment_of(ip).payload.size() <= 1 || ++count != 20; };
+  ASSERT_TRUE(arrives(made.server.socket, made.client, std::string(30'000, 'b')));
+  EXPECT_EQ(tcp().handovers(), 1);
+}
+
 TEST_F(HybridTcps, HandOverAtAGapAndTakeBackAfterARest) {
   const Call made = call();
   for (std::uint64_t round = 1; round <= 3; ++round) {

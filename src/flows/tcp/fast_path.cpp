@@ -8,7 +8,6 @@
 namespace seawall::flows {
 namespace {
 
-constexpr size_t kInitialWindowSegments = 10;  // RFC 6928
 constexpr std::uint32_t kWindow = filter::kServerWindow;
 // RFC 6298, with Linux's floor.
 constexpr Duration kFirstTimeout = 1s;
@@ -56,10 +55,13 @@ bool FastPath::needs_kernel(const packet::TcpPacket& segment) const {
   if ((segment.flags & packet::kRst) != 0) return false;
   if (!is_plain(segment)) return true;
   if (segment.payload.empty()) {
+    const packet::SequenceRange& held = segment.options.sack.front();
+    const bool names_gap = held.first != held.end && is_after(held.first, segment.acknowledgement);
+    const bool is_duplicate = segment.acknowledgement == state_.acknowledged &&
+                              std::uint32_t{segment.window} << state_.client_scale == state_.client_window;
     // Fast recovery needs a later segment, and a round trip to time it by.
-    return round_trip_ > Duration() && segment.acknowledgement == state_.acknowledged &&
-           unacknowledged_.size() > segment_bytes() &&
-           std::uint32_t{segment.window} << state_.client_scale == state_.client_window;
+    return (names_gap || is_duplicate) && round_trip_ > Duration() &&
+           unacknowledged_.size() > segment_bytes();
   }
   // An upload needs a window that grows.
   return is_after(segment.sequence, state_.received) || bytes_since_we_spoke_ > kWindow / 2;
@@ -115,8 +117,8 @@ void FastPath::note_acknowledgement(const packet::TcpPacket& segment, Instant no
     note_round_trip((timestamp(now) - stamps->echo) * 1ms);
   }
   state_.acknowledged = segment.acknowledgement;
-  unacknowledged_ =
-      Bytes(unacknowledged_.begin() + count, unacknowledged_.end());  // an idle one holds no buffer
+  unacknowledged_.erase(unacknowledged_.begin(), unacknowledged_.begin() + count);
+  if (unacknowledged_.empty()) unacknowledged_ = Bytes();  // an idle one holds no buffer
   timer_started_ = now;
   lost_ -= std::min(lost_, count);
   resent_ -= std::min(resent_, count);

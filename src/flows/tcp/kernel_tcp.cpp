@@ -80,7 +80,8 @@ KernelTcp::KernelTcp()
   // The route's round trip sets the first timeout of a socket that has measured none, which would be 3 s.
   network_.configure({"link set tunnel addrgenmode none",
                       fmt::format("link set tunnel mtu {} txqueuelen 16384 up", kMaxPacketBytes),
-                      "route add default dev tunnel initcwnd 32 rtt 130ms congctl bbr"});
+                      fmt::format("route add default dev tunnel initcwnd {} rtt 130ms congctl bbr",
+                                  kInitialWindowSegments)});
 }
 
 void KernelTcp::serve(std::uint32_t address) {

@@ -11,6 +11,8 @@ namespace seawall::flows {
 /// What the timestamps option takes from each segment.
 constexpr size_t kTimestampBytes = 12;
 
+/// The segments that may leave before any acknowledgement, since a flood delays those.
+constexpr size_t kInitialWindowSegments = 32;
 /// A flood fills the way in and not the way out, so an answer should not back off for long.
 constexpr Duration kLongestTimeout = 2s;
 /// What segments shrink to, in turn, on a path that seems to drop long ones. The least fits an MTU of 576.
