@@ -170,6 +170,49 @@ TEST_F(HybridTcps, DeliverALostLastAnswerAfterTheClose) {
   EXPECT_TRUE(ends(made.client));
 }
 
+TEST_F(HybridTcps, NeedNoSocketToCloseAfterTheClient) {
+  Call made = call();
+  ::shutdown(made.client.get(), SHUT_WR);
+  ASSERT_TRUE(ends(made.server.socket));
+  ASSERT_TRUE(arrives(made.server.socket, made.client, "last words"));
+  made.server.socket.close();
+  EXPECT_TRUE(ends(made.client));
+  settle();
+  to_clients.clear();
+  advance(5s);
+  EXPECT_TRUE(to_clients.empty());
+  EXPECT_EQ(tcp().handovers(), 0);
+  EXPECT_EQ(gateways[0]->logic.connections().lingering_count(), 0);
+}
+
+TEST_F(HybridTcps, RepairALostAnswerAndFinAfterTheClientsClose) {
+  for (const bool is_kept : {false, true}) {
+    Call made = call();
+    ::shutdown(made.client.get(), SHUT_WR);
+    ASSERT_TRUE(ends(made.server.socket));
+    delivers = [](ByteView) { return false; };
+    say(made.server.socket, "paid");
+    is_kept ? made.server.socket.shutdown() : made.server.socket.close();
+    settle();
+    delivers = [](ByteView) { return true; };
+    std::string received(4, '\0');
+    ASSERT_TRUE(in_real_time([&] { return AnySocket(made.client).read(received) == 4; }));
+    EXPECT_EQ(received, "paid");
+    EXPECT_TRUE(ends(made.client));
+  }
+}
+
+TEST_F(HybridTcps, TellTheKernelOfAHalfCloseBeforeALongAnswer) {
+  Call made = call();
+  ::shutdown(made.client.get(), SHUT_WR);
+  ASSERT_TRUE(ends(made.server.socket));
+  ASSERT_TRUE(arrives(made.server.socket, made.client, std::string(200'000, 'a')));
+  EXPECT_TRUE(made.server.socket.is_in_kernel());
+  EXPECT_TRUE(ends(made.server.socket));
+  made.server.socket.close();
+  EXPECT_TRUE(ends(made.client));
+}
+
 TEST_F(HybridTcps, TakeAResetOnlyAtItsExactNumber) {
   const Call made = call();
   TcpPacket reset = packet::parse_tcp(from_clients.back()).value();
@@ -192,7 +235,7 @@ TEST_F(HybridTcps, GoOnWithoutTheKernelWhileItHasNoSocketToGive) {
   std::ignore = hog.server.socket.kernel_socket();
   say(hog.client, "never read");
   lose_first_answer();
-  EXPECT_TRUE(arrives(made.server.socket, made.client, std::string(40'000, 'a')));
+  EXPECT_TRUE(arrives(made.server.socket, made.client, std::string(120'000, 'a')));
   EXPECT_TRUE(arrives(made.client, made.server.socket, std::string(200'000, 'q')));
   EXPECT_EQ(tcp().handovers(), 1);
   hog.server.socket.abort();
@@ -287,7 +330,8 @@ class AgainstTheKernel : public HybridTcps, public testing::WithParamInterface<i
     }
     ::shutdown(made.client.get(), SHUT_WR);
     seen.emplace_back(ends(made.server.socket) ? "half-closed" : "open");
-    seen.emplace_back(arrives(made.server.socket, made.client, "last words") ? "whole" : "damaged");
+    for (const std::string& text : {std::string("last words"), std::string(100'000, 'z')})
+      seen.emplace_back(arrives(made.server.socket, made.client, text) ? "whole" : "damaged");
     made.server.socket.close();
     seen.emplace_back(ends(made.client) ? "closed" : "open");
     return seen;
@@ -320,7 +364,7 @@ TEST_P(AgainstTheKernel, BothEndsSeeTheSame) {
   if (GetParam() % 3 == 1) outside.set("ipv4/tcp_sack", "0");
   if (GetParam() % 4 == 2) outside.set("ipv4/tcp_window_scaling", "0");
   const std::vector<std::string> reference = converse(Server::kernel);
-  EXPECT_EQ(std::ranges::count(reference, "whole"), 25);
+  EXPECT_EQ(std::ranges::count(reference, "whole"), 26);
   const std::uint64_t before = tcp().handovers();
   EXPECT_EQ(converse(Server::hybrid), reference);
   EXPECT_GT(tcp().handovers(), before);

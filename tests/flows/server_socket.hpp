@@ -26,7 +26,8 @@ class ServerSocket {
     TcpConnection& connection = *user_->connection;
     const size_t count = std::min(into.size(), connection.unread().size());
     if (count == 0 && user_->socket) return ::read(user_->socket.get(), into.data(), into.size());
-    if (count == 0) return fail(connection.was_reset() ? ECONNRESET : EAGAIN);
+    if (count == 0 && connection.was_reset()) return fail(ECONNRESET);
+    if (count == 0) return connection.client_has_finished() ? 0 : fail(EAGAIN);
     std::ranges::copy(connection.unread().first(count), into.begin());
     connection.consume(count);
     return static_cast<ssize_t>(count);
@@ -51,6 +52,10 @@ class ServerSocket {
     return user_->socket.get();
   }
 
+  void shutdown() {
+    user_->is_shut_down = true;
+    user_->connection->finish(*now_);
+  }
   void close() { user_.reset(); }
   void abort() {
     const linger at_once = {.l_onoff = 1};
@@ -65,11 +70,15 @@ class ServerSocket {
       connection->set_user(*this);
     }
     void on_news() override {}
-    void on_socket(UniqueFd given) override { socket = std::move(given); }
+    void on_socket(UniqueFd given) override {
+      socket = std::move(given);
+      if (is_shut_down) ::shutdown(socket.get(), SHUT_WR);
+    }
     void on_socket_retired() override { socket.reset(); }
 
     std::unique_ptr<TcpConnection> connection;
     UniqueFd socket;
+    bool is_shut_down = false;
   };
 
   static ssize_t fail(int error) {

@@ -40,7 +40,9 @@ class Conversation {
     if (tcp_.needs_kernel(segment)) tcp_.note_acknowledgement(segment, now_);
     const ByteView fresh = tcp_.receive(segment, now_, *this);
     require(is_stream_at(read_, fresh));
-    require(!tcp_.is_reset() || ((segment.flags & packet::kRst) != 0 && segment.sequence == read_));
+    require(!tcp_.is_reset() ||
+            ((segment.flags & packet::kRst) != 0 &&
+             is_between(segment.sequence, read_, read_ + (tcp_.client_has_finished() ? 1 : 0))));
     read_ += fresh.size();
   }
 

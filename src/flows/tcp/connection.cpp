@@ -29,6 +29,10 @@ void TcpConnection::acknowledge_now(Instant now) {
   if (!was_reset()) stack_->acknowledge(*this, now);
 }
 
+void TcpConnection::finish(Instant now) {
+  if (!was_reset()) stack_->finish(*this, now);
+}
+
 void TcpConnection::hand_over(Instant now) {
   if (!was_reset()) stack_->hand_over(*this, now);
 }

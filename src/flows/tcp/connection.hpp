@@ -16,7 +16,7 @@ class TcpConnection {
   /// None of these may call back into the connection or its stack.
   class User {
    public:
-    /// On the fast path there are bytes to read, or room to write, or it was reset.
+    /// On the fast path there are bytes to read, or room to write, or the client has finished or reset it.
     virtual void on_news() = 0;
     /// From now on use this socket, after what is unread(). It is non-blocking, with TCP_NODELAY.
     virtual void on_socket(UniqueFd socket) = 0;
@@ -51,6 +51,10 @@ class TcpConnection {
   size_t write(ByteView bytes, Instant now);
   /// Calls on_socket(): at once if the kernel has one to give, and otherwise when it has.
   void hand_over(Instant now);
+  /// Sends a FIN, or hands over. Either way, shut down any socket that comes later.
+  void finish(Instant now);
+  /// Whether nothing follows what is unread().
+  [[nodiscard]] bool client_has_finished() const { return fast_.client_has_finished(); }
   void acknowledge_now(Instant now);
   void reset_on_close(bool reset) { resets_on_close_ = reset; }
   [[nodiscard]] bool resets_on_close() const { return resets_on_close_; }

@@ -43,18 +43,21 @@ std::uint32_t FastPath::timestamp(Instant now) const {
 TcpState FastPath::state(Instant now) const {
   TcpState state = state_;
   if (state.timestamp) state.timestamp = timestamp(now);
+  if (client_has_finished_) --state.received;
   return state;
 }
 
 bool FastPath::is_plain(const packet::TcpPacket& segment) const {
-  return (segment.flags & ~packet::kPsh) == packet::kAck && !is_after(segment.acknowledgement, sent()) &&
-         !is_after(segment.sequence, state_.received + kWindow);
+  return (segment.flags & ~(packet::kPsh | packet::kFin)) == packet::kAck &&
+         !is_after(segment.acknowledgement, sent()) &&
+         !is_after(segment.sequence, state_.received + kWindow) &&
+         !(client_has_finished_ && is_after(end_of(segment), state_.received));
 }
 
 bool FastPath::needs_kernel(const packet::TcpPacket& segment) const {
   if ((segment.flags & packet::kRst) != 0) return false;
   if (!is_plain(segment)) return true;
-  if (segment.payload.empty()) {
+  if (is_bare(segment)) {
     const packet::SequenceRange& held = segment.options.sack.front();
     const bool names_gap = held.first != held.end && is_after(held.first, segment.acknowledgement);
     const bool is_duplicate = segment.acknowledgement == state_.acknowledged &&
@@ -69,7 +72,7 @@ bool FastPath::needs_kernel(const packet::TcpPacket& segment) const {
 
 ByteView FastPath::receive(const packet::TcpPacket& segment, Instant now, Output output) {
   if ((segment.flags & packet::kRst) != 0) {  // RFC 5961, 3.2
-    is_reset_ = segment.sequence == state_.received;
+    is_reset_ = is_ended_by(segment);
     if (!is_reset_ && is_between(segment.sequence, state_.received - owed_bytes_, state_.received + kWindow))
       emit(0, 0, now, output);
     return {};
@@ -88,15 +91,16 @@ ByteView FastPath::receive(const packet::TcpPacket& segment, Instant now, Output
     if (state_.acknowledged != before) resend(2, now, output);  // slow start
   }
   const std::uint32_t repeated = state_.received - segment.sequence;
-  if (is_stale || repeated >= segment.payload.size()) {
+  if (is_stale || repeated >= end_of(segment) - segment.sequence) {
     // A repeat, bytes beyond a gap, and a keepalive all ask where we stand.
-    if (!segment.payload.empty() || repeated == 1) emit(0, 0, now, output);
+    if (!is_bare(segment) || repeated == 1) emit(0, 0, now, output);
     return {};
   }
   const ByteView fresh = segment.payload.subspan(repeated);
-  state_.received += fresh.size();
+  client_has_finished_ = (segment.flags & packet::kFin) != 0;
   bytes_since_we_spoke_ += fresh.size();
-  owed_bytes_ += fresh.size();
+  owed_bytes_ += end_of(segment) - state_.received;
+  state_.received = end_of(segment);
   if (owed_bytes_ > segment_bytes()) acknowledge(now, output);
   return fresh;
 }
@@ -155,20 +159,40 @@ void FastPath::send(ByteView bytes, Instant now, Output output) {
     emit(offset, std::min(segment_bytes(), unacknowledged_.size() - offset), now, output);
 }
 
+bool FastPath::finish(Instant now, Output output) {
+  if (has_finished_ || !client_has_finished_ || room() == 0) return has_finished_;
+  if (unacknowledged_.empty()) timer_started_ = now;
+  emit(0, 0, now, [output](packet::TcpPacket last) {
+    last.flags |= packet::kFin;
+    output(last);
+  });
+  return has_finished_ = true;
+}
+
+bool FastPath::is_ended_by(const packet::TcpPacket& segment) const {
+  if ((segment.flags & packet::kRst) == 0)
+    return has_finished_ && (segment.flags & packet::kAck) != 0 && segment.acknowledgement == sent() + 1;
+  // Some systems do not count their own FIN.
+  return is_between(segment.sequence, state_.received - (client_has_finished_ ? 1 : 0), state_.received);
+}
+
 void FastPath::acknowledge(Instant now, Output output) {
   if (owed_bytes_ > 0) emit(0, 0, now, output);
 }
 
+Duration FastPath::timeout() const {
+  const Duration first = round_trip_ == Duration()
+                             ? kFirstTimeout
+                             : round_trip_ + std::max<Duration>(4 * variation_, kLeastMargin);
+  return std::min(first * (1 << backoff_), kLongestTimeout);
+}
+
 void FastPath::retransmit_if_due(Instant now, Output output) {
-  const Duration timeout = round_trip_ == Duration()
-                               ? kFirstTimeout
-                               : round_trip_ + std::max<Duration>(4 * variation_, kLeastMargin);
-  if (unacknowledged_.empty() || now - timer_started_ < std::min(timeout * (1 << backoff_), kLongestTimeout))
-    return;
+  if (unacknowledged_.empty() || !has_timed_out(now)) return;
   const Duration waited = now - std::exchange(timer_started_, now);
   silence_ = std::chrono::duration_cast<Microseconds>(std::min(silence_ + waited, kHopelessSilence));
   is_timing_ = false;
-  if (timeout * (1 << backoff_) < kLongestTimeout) ++backoff_;
+  if (timeout() < kLongestTimeout) ++backoff_;
   if (silence_ >= kSilenceOfABlackHole && unacknowledged_.size() > kSafeMss)
     state_.mss = std::min(state_.mss, kSafeMss);
   if (silence_ >= kSilenceOfANarrowOne && unacknowledged_.size() > kLeastMss)
@@ -207,7 +231,7 @@ packet::TcpPacket FastPath::header(std::uint8_t flags) const {
   return {.ip = {.source = state_.flow.service, .destination = state_.flow.client},
           .source_port = state_.flow.service_port,
           .destination_port = state_.flow.client_port,
-          .sequence = sent(),
+          .sequence = sent() + (has_finished_ ? 1 : 0),
           .acknowledgement = state_.received,
           .flags = flags,
           .window = static_cast<std::uint16_t>(((kWindow - 1) >> state_.our_scale) + 1)};

@@ -1,6 +1,6 @@
 // TCP for a connection on which little goes wrong: segments come in order, and what is sent fits an initial
-// window. It repairs a loss only by its timer, and cannot close. For anything more it says so, and its owner
-// hands the connection to the kernel. It has no socket or clock.
+// window. It repairs a loss only by its timer, and closes only after its client. For anything more it says
+// so, and its owner hands the connection to the kernel. It has no socket or clock.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -18,7 +18,7 @@ class FastPath {
   /// Goes on from where the kernel has stopped.
   void resume(const TcpState& state, Instant now);
 
-  /// Whether the kernel should have the connection before this segment: it shows a loss, an upload or an end.
+  /// Whether the kernel should have the connection before this segment: it shows a loss or an upload.
   [[nodiscard]] bool needs_kernel(const packet::TcpPacket& segment) const;
   /// Takes what it can of a segment with a good checksum, and returns its new bytes.
   ByteView receive(const packet::TcpPacket& segment, Instant now, Output output);
@@ -32,9 +32,19 @@ class FastPath {
   [[nodiscard]] size_t room() const;
   void send(ByteView bytes, Instant now, Output output);
 
+  [[nodiscard]] bool client_has_finished() const { return client_has_finished_; }
+  /// Sends our FIN, once. False if only the kernel can, as when the client has not sent its own.
+  bool finish(Instant now, Output output);
+  [[nodiscard]] bool has_finished() const { return has_finished_; }
+  /// Whether it is a valid reset, or acknowledges our FIN.
+  [[nodiscard]] bool is_ended_by(const packet::TcpPacket& segment) const;
+  [[nodiscard]] bool has_timed_out(Instant now) const { return now - timer_started_ >= timeout(); }
+
   /// Acknowledgements wait for an answer to ride on. This sends one that is still owed.
   void acknowledge(Instant now, Output output);
-  [[nodiscard]] bool is_at_rest() const { return owed_bytes_ == 0 && unacknowledged_.empty(); }
+  [[nodiscard]] bool is_at_rest() const {
+    return owed_bytes_ == 0 && unacknowledged_.empty() && !has_finished_;
+  }
   /// If the retransmission timer has run out, sends the oldest segment again and backs off.
   void retransmit_if_due(Instant now, Output output);
   /// For while a writer waits for room, since the segment that opens the window may be lost (RFC
@@ -45,6 +55,7 @@ class FastPath {
   /// Whether the client has acknowledged nothing for so long that the kernel should decide when to give up.
   [[nodiscard]] bool is_hopeless() const;
 
+  /// As it was before either FIN.
   [[nodiscard]] TcpState state(Instant now) const;
   [[nodiscard]] const packet::Flow& flow() const { return state_.flow; }
   [[nodiscard]] ByteView unacknowledged() const { return unacknowledged_; }
@@ -57,6 +68,7 @@ class FastPath {
 
   [[nodiscard]] bool is_plain(const packet::TcpPacket& segment) const;
   [[nodiscard]] packet::TcpPacket header(std::uint8_t flags) const;
+  [[nodiscard]] Duration timeout() const;
   void note_round_trip(Duration taken);
   void resend(int segments, Instant now, Output output);
   void emit(size_t offset, size_t size, Instant now, Output output);
@@ -78,6 +90,8 @@ class FastPath {
   std::uint32_t lost_ = 0;    // those that were unacknowledged then
   std::uint8_t backoff_ = 0;
   bool is_reset_ = false;
+  bool client_has_finished_ = false;
+  bool has_finished_ = false;
   bool is_timing_ = false;  // the oldest unacknowledged byte was sent once, when the timer started
 };
 

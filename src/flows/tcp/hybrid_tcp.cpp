@@ -4,6 +4,7 @@
 
 #include "filter/cookie.hpp"
 #include "flows/segments.hpp"
+#include "flows/sequence.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -30,13 +31,14 @@ std::unique_ptr<TcpConnection> HybridTcp::open(const TcpState& state, Instant no
   kernel_.serve(state.flow.service);
   auto connection = std::make_unique<TcpConnection>(*this, state, now);
   if (const auto older = connections_.find(state.flow); older != connections_.end()) detach(*older->second);
+  closing_.erase(state.flow);
   connections_.emplace(state.flow, connection.get());
   return connection;
 }
 
 void HybridTcp::receive(const packet::TcpPacket& segment, ByteView ip, Instant now) {
   const auto found = connections_.find(segment.inbound_flow());
-  if (found == connections_.end()) return kernel_.write(ip);  // it is closing, or over
+  if (found == connections_.end()) return receive_after_close(segment, ip, now);
   TcpConnection& connection = *found->second;
   if (!connection.is_in_kernel()) {
     if (!packet::checksums_hold(ip)) return;
@@ -50,6 +52,14 @@ void HybridTcp::receive(const packet::TcpPacket& segment, ByteView ip, Instant n
   kernel_.write(ip);
 }
 
+void HybridTcp::receive_after_close(const packet::TcpPacket& segment, ByteView ip, Instant now) {
+  const auto found = closing_.find(segment.inbound_flow());
+  if (found == closing_.end()) return kernel_.write(ip);
+  if (!packet::checksums_hold(ip)) return;
+  found->second.is_ended_by(segment) ? closing_.erase(found)
+                                     : found->second.note_acknowledgement(segment, now);
+}
+
 void HybridTcp::receive_on_fast_path(TcpConnection& connection, const packet::TcpPacket& segment,
                                      Instant now) {
   // The fast path's window never closes, so a reader that falls behind needs the kernel's.
@@ -57,14 +67,15 @@ void HybridTcp::receive_on_fast_path(TcpConnection& connection, const packet::Tc
     return hand_over(connection, now);
   const ByteView fresh = connection.fast_.receive(segment, now, output_at(now));
   connection.unread_.insert(connection.unread_.end(), fresh.begin(), fresh.end());
+  const bool has_news = !fresh.empty() || (connection.client_has_finished() && !is_bare(segment));
   if (connection.fast_.is_reset()) {
     detach(connection);
-  } else if (!fresh.empty()) {
+  } else if (has_news) {
     watch(connection);
   }
   const bool has_room = connection.awaits_room_ && connection.fast_.room() > 0;
   if (has_room) connection.awaits_room_ = false;
-  if (!fresh.empty() || has_room || connection.was_reset()) connection.user_->on_news();
+  if (has_news || has_room || connection.was_reset()) connection.user_->on_news();
 }
 
 void HybridTcp::receive_too_big(const packet::Flow& flow, ByteView ip, Instant now) {
@@ -109,12 +120,24 @@ void HybridTcp::acknowledge(TcpConnection& connection, Instant now) {
   connection.fast_.acknowledge(now, output_at(now));
 }
 
+void HybridTcp::finish(TcpConnection& connection, Instant now) {
+  connection.fast_.finish(now, output_at(now)) ? watch(connection) : hand_over(connection, now);
+}
+
 void HybridTcp::close(TcpConnection& connection) {
   detach(connection);
   if (connection.is_in_kernel()) return;
-  // As in the kernel, unread bytes make it a reset. Otherwise the socket outlives its descriptor.
+  // As in the kernel, unread bytes make it a reset.
   const bool is_orderly = !connection.resets_on_close_ && connection.unread_.empty();
-  if (!is_orderly || !make_socket(connection, last_tick_)) connection.fast_.send_reset(output_at(last_tick_));
+  FastPath& fast = connection.fast_;
+  if (!is_orderly) return fast.send_reset(output_at(last_tick_));
+  if (!fast.finish(last_tick_, output_at(last_tick_))) return leave_to_kernel(fast, last_tick_);
+  closing_.emplace(fast.flow(), fast);
+}
+
+// The socket outlives its descriptor.
+void HybridTcp::leave_to_kernel(FastPath& fast, Instant now) {
+  if (!make_socket(fast, now)) fast.send_reset(output_at(now));
 }
 
 void HybridTcp::detach(TcpConnection& connection) {
@@ -124,18 +147,20 @@ void HybridTcp::detach(TcpConnection& connection) {
   if (connection.is_in_kernel()) --sockets_;
 }
 
-UniqueFd HybridTcp::make_socket(TcpConnection& connection, Instant now) {
-  FastPath& fast = connection.fast_;
+UniqueFd HybridTcp::make_socket(FastPath& fast, Instant now) {
   fast.acknowledge(now, output_at(now));
   const TcpState state = fast.state(now);
-  if (!state.timestamp || !fast.client_timestamp() || fast.round_trip() == Duration())
-    return kernel_.restore(state, fast.unacknowledged());
-  return kernel_.restore(state, fast.unacknowledged(), fast.round_trip(), *fast.client_timestamp());
+  UniqueFd socket =
+      state.timestamp && fast.client_timestamp() && fast.round_trip() > Duration()
+          ? kernel_.restore(state, fast.unacknowledged(), fast.round_trip(), *fast.client_timestamp())
+          : kernel_.restore(state, fast.unacknowledged());
+  if (socket && fast.client_has_finished()) kernel_.repeat_clients_fin(state);
+  return socket;
 }
 
 void HybridTcp::hand_over(TcpConnection& connection, Instant now) {
   if (connection.is_in_kernel()) return;
-  UniqueFd socket = sockets_ < max_sockets_ ? make_socket(connection, now) : UniqueFd();
+  UniqueFd socket = sockets_ < max_sockets_ ? make_socket(connection.fast_, now) : UniqueFd();
   connection.wants_socket_ = !socket;
   if (!socket) return watch(connection);
   ++sockets_;
@@ -181,11 +206,17 @@ void HybridTcp::tick(Instant now) {
        ++count) {
     take_back(in_kernel_.front(), now);
   }
+  absl::erase_if(closing_, [&](auto& entry) {
+    if (!entry.second.has_timed_out(now)) return false;
+    leave_to_kernel(entry.second, now);
+    return true;
+  });
   for (auto next = unsettled_.begin(); next != unsettled_.end();) {
     TcpConnection& connection = *next++;
     FastPath& fast = connection.fast_;
+    const bool has_lost_fin = fast.has_finished() && fast.has_timed_out(now);
     fast.retransmit_if_due(now, output_at(now));
-    if (connection.wants_socket_ || fast.is_hopeless()) hand_over(connection, now);
+    if (connection.wants_socket_ || has_lost_fin || fast.is_hopeless()) hand_over(connection, now);
     if (connection.is_in_kernel()) continue;
     if (connection.awaits_room_) fast.probe_window_if_due(now, output_at(now));
     fast.acknowledge(now, output_at(now));

@@ -1,5 +1,5 @@
 // A gateway's TCP. A connection lives on the fast path, as a few hundred bytes, and has a socket of the
-// kernel only from a gap in the segments, a bulk transfer or a close until it has rested for a while.
+// kernel only from a gap in the segments, a bulk transfer or our own close until it has rested for a while.
 // journal/tcp-in-user-space.md has the measurements.
 #pragma once
 
@@ -49,13 +49,16 @@ class HybridTcp {
       TcpConnection, boost::intrusive::member_hook<TcpConnection, TcpConnection::Hook, &TcpConnection::hook_>,
       boost::intrusive::constant_time_size<false>>;
 
+  void receive_after_close(const packet::TcpPacket& segment, ByteView ip, Instant now);
   void receive_on_fast_path(TcpConnection& connection, const packet::TcpPacket& segment, Instant now);
   size_t send(TcpConnection& connection, ByteView bytes, Instant now);
   void acknowledge(TcpConnection& connection, Instant now);
+  void finish(TcpConnection& connection, Instant now);
   void close(TcpConnection& connection);
+  void leave_to_kernel(FastPath& fast, Instant now);
   void detach(TcpConnection& connection);
   void hand_over(TcpConnection& connection, Instant now);
-  UniqueFd make_socket(TcpConnection& connection, Instant now);
+  UniqueFd make_socket(FastPath& fast, Instant now);
   void take_back(TcpConnection& connection, Instant now);
   void watch(TcpConnection& connection);
   void note_heard(TcpConnection& connection, Instant now);
@@ -65,6 +68,7 @@ class HybridTcp {
   size_t max_sockets_;
   Output output_;
   absl::flat_hash_map<packet::Flow, TcpConnection*> connections_;
+  absl::flat_hash_map<packet::Flow, FastPath> closing_;  // for one timeout after our FIN
   List unsettled_;  // on the fast path: they owe or await an acknowledgement, or want a socket
   List in_kernel_;  // by when they were last heard
   size_t sockets_ = 0;

@@ -49,6 +49,16 @@ bool restore_options(int socket, const TcpState& state) {
          set(socket, TCP_TIMESTAMP, state.timestamp.value_or(0)) && set(socket, TCP_REPAIR_WINDOW, window);
 }
 
+packet::TcpPacket next_from_client(const TcpState& state, std::uint8_t flags) {
+  return {.ip = {.source = state.flow.client, .destination = state.flow.service},
+          .source_port = state.flow.client_port,
+          .destination_port = state.flow.service_port,
+          .sequence = state.received,
+          .acknowledgement = state.acknowledged,
+          .flags = flags,
+          .window = static_cast<std::uint16_t>(state.client_window >> state.client_scale)};
+}
+
 bool holds_no_bytes(int socket) {
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
   return get(socket, SO_MEMINFO, memory, SOL_SOCKET) && memory[SK_MEMINFO_RMEM_ALLOC] == 0 &&
@@ -127,15 +137,14 @@ UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged, Dura
   UniqueFd socket = restore_sent(earlier, {kByte, unacknowledged});
   if (!socket) return {};
   const auto then = static_cast<std::uint32_t>(state.timestamp.value() - round_trip / 1ms);
-  write(packet::build_tcp({.ip = {.source = state.flow.client, .destination = state.flow.service},
-                           .source_port = state.flow.client_port,
-                           .destination_port = state.flow.service_port,
-                           .sequence = state.received,
-                           .acknowledgement = state.acknowledged,
-                           .flags = packet::kAck,
-                           .window = static_cast<std::uint16_t>(state.client_window >> state.client_scale),
-                           .options = {.timestamps = packet::Timestamps{client_timestamp, then}}}));
+  packet::TcpPacket segment = next_from_client(state, packet::kAck);
+  segment.options.timestamps = {client_timestamp, then};
+  write(packet::build_tcp(segment));
   return socket;
+}
+
+void KernelTcp::repeat_clients_fin(const TcpState& state) const {
+  write(packet::build_tcp(next_from_client(state, packet::kAck | packet::kFin)));
 }
 
 std::optional<TcpState> KernelTcp::retire(int socket, TcpState state) {

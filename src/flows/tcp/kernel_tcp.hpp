@@ -25,6 +25,8 @@ class KernelTcp {
   /// The same for a connection with timestamps, whose socket then knows its round trip.
   UniqueFd restore(const TcpState& state, ByteView unacknowledged, Duration round_trip,
                    std::uint32_t client_timestamp);
+  /// Shows a restored socket the FIN that follows `state`.
+  void repeat_clients_fin(const TcpState& state) const;
   /// If the socket is established and holds no bytes, brings `state` up to date. It must then be closed,
   /// which sends nothing.
   [[nodiscard]] static std::optional<TcpState> retire(int socket, TcpState state);

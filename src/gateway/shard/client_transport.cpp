@@ -11,11 +11,11 @@ namespace {
 
 /// Gives the kernel every connection whose client sends anything, until it next comes to rest. Turn it on
 /// only to test that path with clients that would stay on the fast one. It gains nothing else, and costs CPU
-/// and descriptors (journal/tcp-in-user-space.md).
+/// and descriptors (journal/testing-the-kernels-tcp.md).
 bool prefers_kernel() {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets it
-  static const bool is_set = std::getenv("SEAWALL_KERNEL_TCP") != nullptr;
-  return is_set;
+  static const char* const value = std::getenv("SEAWALL_KERNEL_TCP");
+  return value != nullptr && std::string_view(value) == "1";
 }
 
 }  // namespace
@@ -49,7 +49,8 @@ Io ClientTransport::read(std::span<char> into, size_t& count) {
     return Io::done;
   }
   if (kernel_) return kernel_->read(into, count);
-  return connection_->was_reset() ? Io::failed : Io::blocked;
+  if (connection_->was_reset()) return Io::failed;
+  return connection_->client_has_finished() ? Io::closed : Io::blocked;
 }
 
 Io ClientTransport::write(std::string_view bytes, size_t& count) {
@@ -61,7 +62,7 @@ Io ClientTransport::write(std::string_view bytes, size_t& count) {
 
 void ClientTransport::shutdown() {
   is_shut_down_ = true;
-  kernel_ ? kernel_->shutdown() : connection_->hand_over(Clock::now());
+  kernel_ ? kernel_->shutdown() : connection_->finish(Clock::now());
 }
 
 void ClientTransport::reset_on_close(bool reset) {
@@ -93,7 +94,7 @@ bool ClientTransport::was_reset() const {
 }
 
 bool ClientTransport::is_closing() const {
-  return kernel_ ? kernel_->is_closing() : connection_->was_reset();
+  return kernel_ ? kernel_->is_closing() : connection_->was_reset() || connection_->client_has_finished();
 }
 
 size_t ClientTransport::unacknowledged_bytes() const {
