@@ -53,6 +53,8 @@ class Records {
   void close(std::string& out);
   /// One record of any kind, with no check of what it says.
   void seal(Content type, std::string_view content, std::string& out);
+  /// One whole record, whose content it appends to `data`. Nothing, and no content, if reading has failed.
+  std::optional<Content> open(std::string_view record, std::string& data);
   /// TLS 1.2 cannot change its keys, so from now on the connection should end when it can.
   [[nodiscard]] bool is_worn() const { return !terms_.is_tls13 && sealed_bytes_ >= terms_.bytes_per_key; }
   [[nodiscard]] const Terms& terms() const { return terms_; }
@@ -85,8 +87,6 @@ class Records {
   [[nodiscard]] CipherSuite& suite() const { return CipherSuite::of(terms_.suite); }
   /// Only TLS 1.2's GCM sends a part of its nonce.
   [[nodiscard]] size_t nonce_bytes() const;
-  /// Appends the content to `data`. Nothing, and no content, if reading has failed.
-  std::optional<Content> open(std::string_view record, std::string& data);
   void on_alert(std::string_view alert);
   void on_handshake(std::string_view bytes, std::string& out);
   /// Only the first call counts.
