@@ -55,8 +55,11 @@ double Door::share_that_fits(const Surroundings& loads, const Tick& tick) {
 
   // One gateway's demand is mostly chance, and a door that followed it would let in those who do not fit.
   const Load& all = loads.origin.takes_clients ? loads.mesh : loads.origin;
-  const double spare = tick.share * (1 - all.staying / all.home);
-  const double missing = kBacklog * reserve_for(tick.share) - loads.gateway.waiting;
+  const double aim = kBacklog * reserve_for(tick.share);
+  // Empty queues show sooner than any average that open connections no longer ask for too much.
+  const bool is_lull = all.waiting * tick.share < 0.5 * aim * all.home;
+  const double spare = tick.share * (1 - std::min(all.staying / all.home, is_lull ? 1 : HUGE_VAL));
+  const double missing = aim - loads.gateway.waiting;
   return std::clamp((spare + missing / kRefillS) / knocking, 0.0, 1.0);
 }
 

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "admission/sources.hpp"
+#include "admission/traits.hpp"
 #include "config/mesh_config.hpp"
 
 namespace seawall::admission {
@@ -38,6 +39,11 @@ struct Request {
   Duration spent{};                   ///< Of its client's patience, before it was screened here.
   /// For a request of another gateway's client: the weight that it has there.
   std::optional<Weight> guest;
+  Traits traits;
+  Standing standing{};  ///< Admission sets it.
+
+  /// Whether it counts towards its source's and its traits' use. A guest has counted at its home.
+  [[nodiscard]] bool is_weighed() const { return !guest && !exempt; }
 };
 
 struct Decision {
@@ -60,6 +66,7 @@ struct Decision {
   Instant screened{};        ///< From which its wait counts.
   /// When its whole stay in the mesh is up, whatever it is waiting for. A later refusal would be too late.
   Instant deadline{};
+  Standing standing{};  ///< Its source's, when it was screened.
 
   [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }
 };

@@ -14,6 +14,8 @@ constexpr Duration kDetourWait = 150ms;
 constexpr Duration kShortWait = 600ms;
 /// But light requests are what fills a lull, when the door is nearly shut.
 constexpr Duration kLightWait = 800ms;
+/// While light demand leaves room, a request that fits the mesh lets lighter ones pass for so long.
+constexpr Duration kFairWait = 350ms;
 /// A detour takes a round trip and a new claim, so none begins with less than this left of the long wait.
 constexpr Duration kDetourTime = 600ms;
 
@@ -40,12 +42,14 @@ using Round = std::chrono::duration<Duration::rep, std::ratio<2, 1000>>;
 constexpr double kUploadShare = 0.25;  // of the permits
 /// An answer up to this size is always stored. Larger ones together may add as much for each permit.
 constexpr double kUsualAnswerBytes = 32 << 10;
-/// In one summary. Heavy sources come early in each tick, so they are among them.
-constexpr size_t kMostSources = 4096;
 
-/// A client that never pauses would send more if it were answered sooner. Waiting must not make it light.
-float cost_of(const Request& request) {
-  return request.eager ? 6 : 1;
+bool is_from_regular(const Request& request) {
+  return request.exempt || request.standing >= Standing::regular;
+}
+
+/// Whether the door had a say in its coming.
+bool is_newcomer(const Request& request, Weight weight) {
+  return request.first && !request.guest && weight < kHeavy && !is_from_regular(request);
 }
 
 Weight demand_weight(const Request& request, Weight weight) {
@@ -58,25 +62,15 @@ double reserve_for(double permits) {
   return std::max(2 * std::sqrt(permits) + permits / 10, std::min(8.0, permits));
 }
 
-Shard::Shard(ShardIndex index, Counts& counts, const Sources& sources, std::uint64_t seed)
+Shard::Shard(ShardIndex index, Counts& counts, const Histories& histories, std::uint64_t seed)
     : index_(index),
       counts_(counts),
-      sources_(sources),
+      weigher_(histories),
       random_(seed),
       unread_(index, counts),
       queue_(index, counts),
       overdue_(index, counts),
       counters_(counts.counters[index]) {}
-
-Usage& Shard::usage_of(SourceId source) {
-  return usage_.size() < kMostSources || usage_.contains(source) ? usage_[source] : unlisted_ = {};
-}
-
-Weight Shard::charge(SourceId source, Resource resource, float cost, Instant now) {
-  Usage& usage = usage_of(source);
-  usage.add(resource, cost, 0);
-  return sources_.weigh(source, resource, usage.asked[index_of(resource)], now);
-}
 
 const Allowance::Service& Shard::terms(size_t service) const {
   static const Allowance::Service unknown;
@@ -114,13 +108,10 @@ void Shard::close(std::uint64_t connection) {
 
 bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
   if (exempt) return true;
-  usage_of(source).add(Resource::handshakes, 1, 0);
-  const Weight weight = sources_.weigh(source, Resource::requests, 0, now);
+  const std::optional<Weight> weight = weigher_.weigh_connection(source, now);
   // Eight connections too many in a few seconds. A client that retries opens fewer.
   const bool fills_tables = allowance_.short_of_flows && weight >= kChurner + 3;
-  if (fills_tables || sources_.is_banned(source, now) || !strain_.admit_handshake(weight, now)) return false;
-  usage_of(source).add(Resource::handshakes, 0, 1);
-  return true;
+  return weight && !fills_tables && strain_.admit_handshake(*weight, now);
 }
 
 bool Shard::watch_for_flood(const Request& request, Instant now) {
@@ -140,20 +131,14 @@ bool Shard::watch_for_flood(const Request& request, Instant now) {
 void Shard::count_demand(const Request& request, Weight weight, int change) {
   if (request.is_in_flood) return;
   summary_.asked.by_weight[demand_weight(request, weight)] += change;
-  if (request.first && !request.guest && !request.exempt && weight < kHeavy)
-    summary_.first_requests += change;
+  if (is_newcomer(request, weight)) summary_.first_requests += change;
 }
 
-Decision Shard::screen(Request request, Duration lag, Instant now) {
+Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTexts* texts) {
   counts_.pool.advance(now);
-  Weight weight = std::min(request.guest.value_or(0), kFlooder);
-  if (!request.guest && !request.exempt) {
-    weight = charge(request.source, Resource::requests, cost_of(request), now);
-    if (allowance_.overloaded) weight = demand_weight(request, weight);
-    usage_of(request.source).repeats += request.first ? 0 : 1;
-    usage_of(request.source).eager += request.eager ? 1 : 0;
-    usage_of(request.source).ignored += request.eager && request.follows_refusal ? 1 : 0;
-  }
+  Weight weight = weigher_.weigh(request, allowance_, random_, now);
+  if (allowance_.overloaded && is_newcomer(request, weight)) weight = kNewcomer;
+  if (texts != nullptr) weigher_.name(request, *texts, allowance_.unnamed);
   request.is_in_flood = weight < kFlooder && watch_for_flood(request, now);
   count_demand(request, weight, 1);
   summary_.guests += request.guest ? 1 : 0;
@@ -177,12 +162,14 @@ Decision Shard::screen(Request request, Duration lag, Instant now) {
   decision.move_client |= relief.close;
   decision.is_in_flood = request.is_in_flood;
   decision.screened = now;
+  decision.standing = request.standing;
   decision.deadline = now + kLongWait - request.spent;
   return decision;
 }
 
 void Shard::request(Request request, Decision screened, OnDecision on_decision, Instant now) {
   request.is_in_flood = screened.is_in_flood;
+  request.standing = screened.standing;
   counts_.pool.advance(now);
   if (screened.move_client) {
     on_decision = [on_decision = std::move(on_decision)](Decision decision) {
@@ -202,6 +189,8 @@ void Shard::request(Request request, Decision screened, OnDecision on_decision, 
   ++counters_.waited;
   if (screened.deadline <= now && !is_excess(request, weight)) {
     overdue_.push({request, 0, now + kLongWait, now, std::move(on_decision)});
+  } else if (goes_first(request, weight, now)) {
+    overdue_.push({request, 0, screened.deadline, now, std::move(on_decision)});
   } else {
     queue_.push({request, weight, screened.deadline, now, std::move(on_decision)});
   }
@@ -278,7 +267,13 @@ Kind Shard::past_rate(const Request& request, Weight weight) const {
 
 bool Shard::is_excess(const Request& request, Weight weight) const {
   // The door keeps newcomers to those that fit, and one that it has let in should have its answer.
-  return weight != kNewcomer && weight >= terms(request.service).excess_from;
+  return (weight != kNewcomer || !request.first) && weight >= terms(request.service).excess_from;
+}
+
+// If regulars alone are too many, their own line would make them all late.
+bool Shard::goes_first(const Request& request, Weight weight, Instant now) const {
+  return weight == 0 && is_from_regular(request) && is_excess(request, weight) &&
+         (overdue_.size() == 0 || now - overdue_.front(0).since < kShortWait);
 }
 
 bool Shard::is_hopeless(const Request& request, Weight weight) const {
@@ -298,7 +293,7 @@ std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight we
   const double longest = is_excess(request, weight) ? 1.5 * reserve_for(permits)
                                                     : to_seconds(kLongWait) * permits + kWhileStarting;
   if (is_slow && may_leave(request, weight, now)) return Kind::detour;
-  if (ahead >= longest) return Kind::over_cap;
+  if (ahead >= longest && !goes_first(request, weight, now)) return Kind::over_cap;
   return std::nullopt;
 }
 
@@ -380,12 +375,11 @@ Decision Shard::grant(Request request, Weight weight, Instant now) {
       std::min(std::max(counts_.paced_until.load(), now) + pace, now + 3 * bunch_for(counts_.permits(now)));
   if (std::exchange(request.is_in_flood, false)) count_demand(request, weight, 1);
   ++counters_.granted;
-  return {.weight = weight, .move_client = !request.guest && count_served(request)};
+  return {.weight = weight, .move_client = !request.guest && count_served(request, weight)};
 }
 
-bool Shard::count_served(const Request& request) {
-  if (!request.exempt)
-    usage_of(request.source).add(Resource::requests, 0, request.follows_refusal ? 0 : cost_of(request));
+bool Shard::count_served(const Request& request, Weight weight) {
+  if (!request.eager || !request.follows_refusal) weigher_.count(request, weight, {.served = 1});
   const bool moves = !request.first && random_.chance(allowance_.moving_share);
   counters_.moved += moves ? 1 : 0;
   return moves;
@@ -403,7 +397,7 @@ Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
   if (!request.is_in_flood) --summary_.asked.by_weight[demand_weight(request, weight)];
   ++summary_.detours;
   ++counters_.detoured;
-  return {Kind::detour, weight, *gateway, count_served(request)};
+  return {Kind::detour, weight, *gateway, count_served(request, weight)};
 }
 
 Decision Shard::bar(const Request& request, Weight weight, Kind refusal) {
@@ -414,7 +408,7 @@ Decision Shard::bar(const Request& request, Weight weight, Kind refusal) {
 }
 
 Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
-  if (!request.guest && !request.exempt) ++usage_of(request.source).refused;
+  weigher_.count(request, weight, {.refused = 1, .excused = weight < kHeavy ? 1.0F : 0.0F});
   return {refusal, weight};
 }
 
@@ -430,6 +424,11 @@ void Shard::mark_uploaded(Request& request) {
     counts_.add(index_, Counts::kUnfinishedUploads, request.source.value, -1);
 }
 
+void Shard::count_rejected(Request request, const Decision& screened) {
+  request.standing = screened.standing;
+  weigher_.count(request, screened.weight, {.rejected = 1});
+}
+
 void Shard::finish(const Request& request) {
   count_in_flight(request, -1);
 }
@@ -437,9 +436,9 @@ void Shard::finish(const Request& request) {
 bool Shard::may_store(SourceId source, size_t bytes, Instant now) {
   const double cost = bytes / kUsualAnswerBytes;
   if (cost <= 1) return true;
-  if (!counts_.ledger.take(cost, charge(source, Resource::ledger, cost, now), counts_.limit.own, now))
+  if (!counts_.ledger.take(cost, weigher_.weigh_for_ledger(source, cost, now), counts_.limit.own, now))
     return false;
-  usage_of(source).add(Resource::ledger, 0, cost);
+  weigher_.count_stored(source, cost);
   return true;
 }
 
@@ -448,7 +447,9 @@ bool Shard::may_store(SourceId source, size_t bytes, Instant now) {
 Shard::Turn Shard::next_turn(Instant now) const {
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
     const Queue::Waiter& waiter = queue_.front(weight);
-    if (weight < terms(waiter.request.service).excess_from && waiter.deadline - now < kDetourTime)
+    const Weight excess_from = terms(waiter.request.service).excess_from;
+    const Duration left = waiter.deadline - now;
+    if (weight < excess_from && left < (excess_from > kHeavy ? kLongWait - kFairWait : kDetourTime))
       return {weight, 0, false};
   }
   // When some must be refused in any case, the newest go first, and are on time. The others fill the lulls.
@@ -562,8 +563,7 @@ std::optional<Summary> Shard::allow(Allowance allowance, Instant now) {
   Summary summary = std::exchange(summary_, {});
   summary.opening = strain_.opening();
   summary.sheds = strain_.sheds();
-  for (const auto& [source, usage] : usage_) summary.usage.push_back({source, usage});
-  usage_.clear();
+  weigher_.summarize(summary);
   const bool is_idle = summary.asked.below(kWeights) == 0 && summary.detours == 0 && summary.usage.empty() &&
                        summary.opened.empty() && summary.closed.empty() && summary.opening == 1;
   // The first idle one is sent, to replace the opening that the supervisor has.

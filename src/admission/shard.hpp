@@ -8,6 +8,7 @@
 #include "admission/strain.hpp"
 #include "admission/summary.hpp"
 #include "admission/unread_limits.hpp"
+#include "admission/weigher.hpp"
 
 namespace seawall::admission {
 
@@ -17,7 +18,7 @@ double reserve_for(double permits);
 
 class Shard {
  public:
-  Shard(ShardIndex index, Counts& counts, const Sources& sources, std::uint64_t seed);
+  Shard(ShardIndex index, Counts& counts, const Histories& histories, std::uint64_t seed);
 
   /// Whether a client that has finished TCP's handshake is worth one of TLS.
   bool admit_connection(SourceId source, bool exempt, Instant now);
@@ -31,7 +32,7 @@ class Shard {
 
   /// Call it once for each request, before any work is spent on it. `lag` is how long work is waiting at
   /// present. If it says `go`, pass its result to request() once the request is ready to be sent.
-  Decision screen(Request request, Duration lag, Instant now);
+  Decision screen(Request request, Duration lag, Instant now, const TraitTexts* texts = nullptr);
   /// Calls back once, now or from serve_one(). After `go`, settle the permit, and call finish().
   void request(Request request, Decision screened, OnDecision on_decision, Instant now);
   /// Takes one whether or not it is free. Follow it with mark_read().
@@ -41,6 +42,8 @@ class Shard {
   void return_unused(const Request& request);
   /// An upload's body has been passed on whole.
   void mark_uploaded(Request& request);
+  /// The application has answered it with a 4xx status, here or on a detour.
+  void count_rejected(Request request, const Decision& screened);
   /// It is no longer in flight.
   void finish(const Request& request);
 
@@ -71,8 +74,6 @@ class Shard {
   /// A service, and one of its routes or sources or none.
   using Line = std::pair<size_t, std::optional<std::uint64_t>>;
 
-  Usage& usage_of(SourceId source);
-  Weight charge(SourceId source, Resource resource, float cost, Instant now);
   [[nodiscard]] const Allowance::Service& terms(size_t service) const;
   /// Notes a request. True if far more is being asked of its service than the service's own limits allow.
   bool watch_for_flood(const Request& request, Instant now);
@@ -97,6 +98,8 @@ class Shard {
   [[nodiscard]] Decision::Kind past_rate(const Request& request, Weight weight) const;
   void count_in_flight(const Request& request, int change);
   [[nodiscard]] bool is_excess(const Request& request, Weight weight) const;
+  /// Whether it passes the other light requests, while those are too many.
+  [[nodiscard]] bool goes_first(const Request& request, Weight weight, Instant now) const;
   /// Whether lighter requests alone would fill the mesh.
   [[nodiscard]] bool is_hopeless(const Request& request, Weight weight) const;
   /// A detour that is better than the queue, or a queue that is not worth joining.
@@ -120,8 +123,8 @@ class Shard {
   bool try_take_permit(const Request& request, Weight weight, Instant now);
   /// For one that has just taken its permit.
   Decision grant(Request request, Weight weight, Instant now);
-  /// Adds to its source's history. True if its client should move.
-  bool count_served(const Request& request);
+  /// Adds to its histories. True if its client should move.
+  bool count_served(const Request& request, Weight weight);
   /// A detour if there is one, unless the reason is `over_cap`. Otherwise that refusal.
   Decision turn_away(const Request& request, Weight weight, Decision::Kind refusal);
   /// The same, for one that a limit of its own service, route or source keeps from having a permit.
@@ -130,13 +133,14 @@ class Shard {
 
   ShardIndex index_;
   Counts& counts_;
-  Sources sources_;
+  Weigher weigher_;
   Random random_;
   Allowance allowance_;
   Weight paced_from_ = kHeavy;
   UnreadLimits unread_;
   Queue queue_;
-  /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first.
+  /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first,
+  /// as do those of goes_first().
   Queue overdue_;
   /// Those that had their turn, and would not leave enough permits. A route that is full has a line of its
   /// own, and so has a source with too many uploads.
@@ -146,8 +150,6 @@ class Shard {
   Strain strain_;
 
   Summary summary_;
-  absl::flat_hash_map<SourceId, Usage> usage_;
-  Usage unlisted_;
   bool was_idle_ = true;
   Counters& counters_;
 };

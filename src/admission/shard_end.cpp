@@ -14,13 +14,13 @@ ShardEnd::ShardEnd(node::ShardNode& node, OnEviction on_eviction, std::vector<Un
       index_(node.id().index),
       on_eviction_(std::move(on_eviction)),
       counts_memory_(std::move(memory.at(0)), Access::write),
-      sources_memory_(std::move(memory.at(1))),
+      histories_memory_(std::move(memory.at(1))),
       allowance_memory_(std::move(memory.at(2))),
       unread_memory_(std::move(memory.at(3)), Access::write),
       counts_(*reinterpret_cast<Counts*>(counts_memory_.bytes().data())),
       recorded_unread_(
           reinterpret_cast<UnreadFile::Memory*>(unread_memory_.bytes().data())->shards.at(index_).count),
-      shard_(node.loop(), index_, counts_, Sources(sources_memory_.bytes())),
+      shard_(node.loop(), index_, counts_, Histories(histories_memory_.bytes())),
       next_continued_(node.loop(), [this](Instant now) { settle_continued(now); }) {
   node.channel().on_receive(ipc::Subject::admission, std::bind_front(&ShardEnd::receive, this));
 }

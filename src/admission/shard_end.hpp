@@ -88,7 +88,7 @@ class ShardEnd {
   ShardIndex index_;
   OnEviction on_eviction_;
   ipc::SharedMemory counts_memory_;
-  ipc::SharedMemory sources_memory_;
+  ipc::SharedMemory histories_memory_;
   ipc::SharedMemory allowance_memory_;
   ipc::SharedMemory unread_memory_;
   Counts& counts_;

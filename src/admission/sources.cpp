@@ -2,21 +2,14 @@
 
 #include <absl/base/internal/endian.h>
 
-#include <bit>
-#include <span>
-
-#include "base/random.hpp"
-
 namespace seawall::admission {
 namespace {
 
-constexpr size_t kWays = 4;
 constexpr std::uint64_t kV4 = 0xffff'ffff'0000'0000;  // no unicast /64 begins so
 
-/// The recent use that is free to anyone.
-constexpr float kFree = 6;
-/// A source may exceed its history by this factor, and by what chance explains.
-constexpr float kGrowth = 1.25;
+/// A client that never pauses would send more if it were answered sooner. Waiting must not make it light, so
+/// beyond its history an eager request counts as so many.
+constexpr double kEagerCost = 6;
 /// A churner opens more. A client whose every request is refused, and retried twice on new connections,
 /// opens 2.
 constexpr float kOpenedForEachRepeat = 4;
@@ -27,8 +20,14 @@ constexpr float kManyIgnored = 8;
 constexpr float kIgnoredShare = 0.8;
 /// In a larger pool some request is always ready for a connection that comes free, so that proves nothing.
 constexpr std::uint32_t kSmallPool = 32;
+/// Even a quiet server may keep so many connections.
+constexpr std::uint32_t kAnyPool = 6;
 /// Ignored refusals a second on each connection. A pool that is sized for answers never gets near it.
 constexpr float kBanRate = 20;
+
+Weight doublings(double excess, int first, int last) {
+  return excess <= 1 ? 0 : static_cast<Weight>(std::min<double>(first + std::log2(excess), last));
+}
 
 }  // namespace
 
@@ -43,121 +42,112 @@ IpAddress address_of(SourceId source) {
   return IpAddress::from_bytes(bytes);
 }
 
-size_t Sources::bytes_for(size_t capacity) {
-  return sizeof(Header) + std::bit_ceil(std::max(capacity, kWays)) * sizeof(Entry);
+std::string_view name_of(Standing standing) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"unseen", "seen", "frequent", "persistent", "rejected", "occasional", "regular", "busy"});
+  return kNames[static_cast<size_t>(standing)];
 }
 
-Sources::Sources(std::span<std::uint8_t> memory)
-    : header_(reinterpret_cast<Header*>(memory.data())),
-      entries_(reinterpret_cast<Entry*>(header_ + 1), (memory.size() - sizeof(Header)) / sizeof(Entry)) {}
-
-size_t Sources::set_of(SourceId id) const {
-  return Random(id.value ^ header_->seed).below(entries_.size() / kWays) * kWays;
-}
-
-const Sources::Entry* Sources::find(SourceId id) const {
-  const auto set = entries_.subspan(set_of(id), kWays);
-  const auto found = std::ranges::find(set, id, &Entry::id);
-  return found == set.end() ? nullptr : &*found;
-}
-
-Sources::Entry& Sources::place(SourceId id, Instant now) {
-  const auto set = entries_.subspan(set_of(id), kWays);
-  if (const auto found = std::ranges::find(set, id, &Entry::id); found != set.end()) return *found;
-  const auto notability = [this, now](Entry entry) {
-    fade(entry, now);
-    return std::pair(now < entry.banned_until,
-                     entry.recent[0] + entry.recent[1] + entry.history[0] + entry.ignored);
-  };
-  return *std::ranges::min_element(set, {}, notability) = {.id = id, .updated = now};
-}
-
-void Sources::fade(Entry& entry, Instant now) const {
-  now = std::max(now, entry.updated);  // a shard may have read its clock first
-  const auto age_s = static_cast<float>(to_seconds(now - std::exchange(entry.updated, now)));
-  const float fast = std::exp(-age_s / static_cast<float>(kRecentS));
+void SourceEntry::fade(float age_s, float fast, float past) {
   const float slow = std::exp(-age_s / static_cast<float>(kHistoryS));
-  for (float& count : entry.recent) count *= fast;
-  const auto past = static_cast<float>(
-      std::exp((std::exchange(entry.history_at_s, header_->roomy_s) - header_->roomy_s) / kHistoryS));
-  for (float& count : entry.history) count *= past;
-  for (float* count : {&entry.opened, &entry.repeats, &entry.refused, &entry.ignored}) *count *= slow;
-  entry.ignored_recently *= fast;
-  entry.floods &= entry.ignored >= kManyIgnored;
+  ledger_history *= past;
+  for (float* count : {&handshakes, &eager, &ledger, &ignored_recently}) *count *= fast;
+  for (float* count : {&opened, &repeats, &refused, &ignored}) *count *= slow;
+  lately.fade(slow);
+  floods &= ignored >= kManyIgnored;
 }
 
-Sources::Entry Sources::read(SourceId id, Instant now) const {
-  const Entry* found = find(id);
-  if (found == nullptr) return {};
-  Entry entry = *found;
-  fade(entry, now);
-  return entry;
+Weight Sources::weight_of(const SourceEntry& entry, const Usage& unreported) const {
+  const double expected = usual(entry.history);
+  const double demand = is_settled() ? entry.demand(expected) : entry.recent.asked;
+  const double asked = demand + unreported.requests.asked;
+  // A busy pool is all eager once answers slow down. A client with a request now and then has no such excuse.
+  const double eager =
+      std::min<double>(entry.eager + unreported.eager, asked) - kGrowth * std::max(expected - 1, 0.0);
+  const double excess = beyond(asked + (kEagerCost - 1) * std::max(eager, 0.0), expected) / kFree;
+  if (entry.floods ? asked > kGrowth * expected
+                   : header_->under_attack && entry.eagerness > 2 * kManyIgnored && excess > 1)
+    return kFlooder;
+  // It may open a connection for each request that it has earned, and for each retry of one. If it does so
+  // here, it does so at the other gateways too.
+  const double retries = entry.recent.asked - demand;
+  const double opened =
+      std::max(entry.handshakes - retries, entry.opened > kOpenedForEachRepeat ? demand : 0);
+  const double too_many = opened - kGrowth * expected - 2 * std::sqrt(1 + expected);
+  if (too_many > 1 && entry.opened > kOpenedForEachRepeat * entry.repeats)
+    return doublings(too_many, kChurner, kFlooder - 1);
+  return doublings(excess, kHeavy, kChurner - 1);
 }
 
-// A young gateway takes its whole life for the history, so that its first clients are no newcomers for long.
-double Sources::history_s() const {
-  return std::max(2 * kRecentS, -kHistoryS * std::expm1(-header_->roomy_s / kHistoryS));
-}
-
-Weight Sources::weight_of(const Entry& entry, Resource resource, float unreported) const {
-  const auto usual = [&](Resource of) {
-    return entry.history[index_of(of)] * kRecentS / (of == Resource::requests ? history_s() : kHistoryS);
-  };
-  const auto beyond = [&](Resource of) { return entry.recent[index_of(of)] - kGrowth * usual(of); };
-  const auto doublings = [](double excess, int first, int last) {
-    return static_cast<Weight>(std::min<double>(first + std::log2(excess), last));
-  };
-  const double over = beyond(resource) + unreported;
-  const double excess = (over - 2 * std::sqrt(usual(resource))) / kFree;
-  if (resource == Resource::requests) {
-    if (entry.floods ? over > 0 : header_->under_attack && entry.eagerness > 2 * kManyIgnored && excess > 1)
-      return kFlooder;
-    const double handshakes = beyond(Resource::handshakes) - 2 * std::sqrt(1 + usual(Resource::handshakes));
-    if (handshakes > 1 && entry.opened > kOpenedForEachRepeat * entry.repeats)
-      return doublings(handshakes, kChurner, kFlooder - 1);
+Standing Sources::standing_of(const SourceEntry& entry) const {
+  constexpr double kAFew = 2.5;
+  constexpr double kMany = 8;
+  constexpr double kStrangersRetries = 2;
+  const double rate = entry.history / span_s();
+  const double expected = rate * SourceEntry::kHistoryS;
+  const double asked =
+      entry.lately.asked -
+      std::min<double>(entry.lately.refused, std::max(kStrangersRetries, SourceEntry::kRetries * expected));
+  if (entry.history > kAFew && beyond(asked, expected) < kAFew) {
+    if (entry.history < kMany || rate < kRegularRate || entry.updated < entry.crowd_until)
+      return Standing::occasional;
+    return rate < 1 ? Standing::regular : Standing::busy;
   }
-  return excess <= 1 ? 0 : doublings(excess, kHeavy, kChurner - 1);
+  if (asked < 0.5) return Standing::unseen;
+  if (entry.lately.is_mostly_rejected()) return Standing::rejected;
+  return asked < kAFew ? Standing::seen : asked < kMany ? Standing::frequent : Standing::persistent;
 }
 
-Weight Sources::weigh(SourceId id, Resource resource, float unreported, Instant now) const {
-  return weight_of(read(id, now), resource, unreported);
+Sources::Judgement Sources::judge(SourceId id, const Usage& unreported, Instant now, Random* random) const {
+  const SourceEntry entry = read(id.value, now);
+  const Weight weight = weight_of(entry, unreported);
+  const double expected = usual(entry.history);
+  if (random != nullptr && weight > 0 && weight < kFlooder && expected > kFree && is_settled() &&
+      random->chance(expected / (entry.demand(expected) + unreported.requests.asked)))
+    return {0, entry.updated < entry.crowd_until ? Standing::occasional : Standing::busy};
+  return {weight, standing_of(entry)};
+}
+
+Weight Sources::weigh_for_ledger(SourceId id, const Usage& unreported, Instant now) const {
+  const SourceEntry entry = read(id.value, now);
+  const double expected = entry.ledger_history * kRecentS / SourceEntry::kHistoryS;
+  return doublings(beyond(entry.ledger + unreported.ledger_asked, expected) / kFree, kHeavy, kChurner - 1);
 }
 
 bool Sources::is_banned(SourceId id, Instant now) const {
-  const Entry* found = find(id);
+  const SourceEntry* found = find(id.value);
   return found != nullptr && now < found->banned_until;
 }
 
-float Sources::repeats(SourceId id, Instant now) const {
-  return read(id, now).repeats;
-}
-
-void Sources::count_time(Duration elapsed, bool had_room) {
-  header_->is_full = !had_room;
-  header_->roomy_s += had_room ? to_seconds(elapsed) : 0;
+void Sources::add(SourceEntry& entry, const Activity& requests) {
+  // The mesh may have room while the service that it floods has none.
+  const bool gives_way = entry.recent.refused - entry.recent.excused > kFree;
+  entry.add(requests, header_->is_full || entry.floods || gives_way ? 0 : 1);
+  entry.lately += requests;
 }
 
 Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now) {
-  Entry& entry = place(id, now);
-  fade(entry, now);
-  std::ranges::transform(entry.recent, usage.asked, entry.recent.begin(), std::plus());
-  if (!header_->is_full && !entry.floods)
-    std::ranges::transform(entry.history, usage.served, entry.history.begin(), std::plus());
-  entry.opened += usage.asked[index_of(Resource::handshakes)];
+  SourceEntry& entry = place(id.value, now);
+  add(entry, usage.requests);
+  entry.ledger += usage.ledger_asked;
+  entry.ledger_history += header_->is_full ? 0 : usage.ledger_stored;
+  entry.handshakes += usage.handshakes;
+  entry.opened += usage.handshakes;
+  entry.eager += usage.eager;
   entry.repeats += usage.repeats;
   const float eagerness =
       entry.eagerness + (usage.eager - kIgnoredShare * usage.repeats) / (1 - kIgnoredShare);
   entry.eagerness = pool <= kSmallPool ? std::clamp(eagerness, 0.0F, 4 * kManyIgnored) : 0;
-  if (usage.refused + usage.ignored == 0) return Finding::none;
+  if (usage.requests.refused + usage.ignored == 0) return Finding::none;
 
   // Only the last few dozen refusals count, so that a source that mends its ways is soon believed. They are
   // thinned before the new ones are added, of which the next summary may yet call some ignored.
   const float kept = std::min(1.0F, 4 * kManyIgnored / std::max(entry.ignored, 1.0F));
-  entry.refused = entry.refused * kept + usage.refused;
+  entry.refused = entry.refused * kept + usage.requests.refused;
   entry.ignored = entry.ignored * kept + usage.ignored;
   entry.ignored_recently += usage.ignored;
-  const bool ignores =
-      entry.ignored >= kManyIgnored && entry.ignored > kIgnoredShare * (entry.refused - usage.refused);
+  const bool ignores = entry.ignored >= kManyIgnored &&
+                       entry.ignored > kIgnoredShare * (entry.refused - usage.requests.refused);
   const bool relentless = entry.ignored_recently > kBanRate * kRecentS * std::max(pool, 1U);
   entry.floods = ignores && (pool <= kSmallPool || relentless);
   if (!entry.floods || now < entry.banned_until) return Finding::none;
@@ -165,14 +155,17 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
     entry.banned_until = now + kBan;
     return Finding::ban;
   }
-  if (usage.ignored == 0 || to_seconds(now - entry.told) < kHistoryS / 4) return Finding::none;
+  if (usage.ignored == 0 || to_seconds(now - entry.told) < SourceEntry::kHistoryS / 4) return Finding::none;
   entry.told = now;
   return Finding::flooder;
 }
 
+bool Sources::is_crowd(SourceId id, std::uint32_t pool, Instant now) const {
+  return pool > kAnyPool && pool > kAnyPool + 2 * repeats(id, now) / span_s();
+}
+
 void Sources::record_flooder(SourceId id, Instant now) {
-  Entry& entry = place(id, now);
-  fade(entry, now);
+  SourceEntry& entry = place(id.value, now);
   const float added = std::max(0.0F, 3 * kManyIgnored - entry.ignored);
   entry.ignored += added;
   entry.refused += added;
@@ -180,22 +173,13 @@ void Sources::record_flooder(SourceId id, Instant now) {
   entry.told = now;
 }
 
-std::vector<std::pair<SourceId, float>> Sources::regulars(float least, Instant now) const {
-  const auto span_s = static_cast<float>(history_s());
+std::vector<std::pair<SourceId, float>> Sources::regulars(double least, Instant now) const {
+  constexpr size_t kMostRegulars = 50'000;
   std::vector<std::pair<SourceId, float>> result;
-  for (Entry entry : entries_) {
-    if (entry.history[0] < least * span_s) continue;
-    fade(entry, now);
-    if (!entry.floods && entry.history[0] >= least * span_s)
-      result.emplace_back(entry.id, entry.history[0] / span_s);
+  for (const auto [id, per_s] : usual_rates(least, kMostRegulars, now)) {
+    if (!read(id, now).floods) result.emplace_back(SourceId{id}, per_s);
   }
   return result;
-}
-
-void Sources::restore(SourceId id, float rate, Instant now) {
-  Entry& entry = place(id, now);
-  fade(entry, now);
-  entry.history[0] = rate * static_cast<float>(history_s());
 }
 
 }  // namespace seawall::admission

@@ -10,7 +10,11 @@ concept Is = std::same_as<std::remove_const_t<T>, Plain>;
 
 void visit(auto& each, Is<Summary> auto& summary) {
   each(summary.asked, summary.first_requests, summary.detours, summary.guests, summary.opening, summary.sheds,
-       summary.usage, summary.opened, summary.closed);
+       summary.usage, summary.traits, summary.texts, summary.opened, summary.closed);
+}
+
+void visit(auto& each, Is<Summary::TraitText> auto& named) {
+  each(named.value, named.text);
 }
 
 void visit(auto& each, Is<Allowance::Service> auto& service) {
@@ -25,7 +29,7 @@ void visit(auto& each, const std::pair<const size_t, Allowance::Service>& entry)
 void visit(auto& each, Is<Allowance> auto& allowance) {
   each(allowance.headroom_from, allowance.headroom, allowance.overloaded, allowance.refuse_flooders,
        allowance.short_of_flows, allowance.crowded_by_flows, allowance.moving_share, allowance.services,
-       allowance.evicted);
+       allowance.evicted, allowance.swamped, allowance.is_short, allowance.unnamed);
 }
 
 struct Encoder {

@@ -17,6 +17,14 @@ struct Summary {
     SourceId source;
     Usage usage;
   };
+  struct TraitUsage {
+    TraitValue value;
+    Activity activity;
+  };
+  struct TraitText {
+    TraitValue value;
+    std::vector<char> text;
+  };
   struct Opened {
     std::uint64_t connection = 0;
     IpAddress client;
@@ -30,6 +38,8 @@ struct Summary {
   double opening = 1;  ///< How far its CPU lets the door be open.
   bool sheds = false;  ///< It is short of CPU for the heaviest sources.
   std::vector<SourceUsage> usage;
+  std::vector<TraitUsage> traits;
+  std::vector<TraitText> texts;  ///< For Allowance::unnamed.
   std::vector<Opened> opened;
   std::vector<std::uint64_t> closed;
 };
@@ -64,12 +74,15 @@ struct Allowance {
   Weight headroom_from = kChurner;
   int headroom = 0;
   bool overloaded = false;  ///< Light demand has exceeded the caps for longer than a burst would.
+  bool swamped = false;     ///< By so much that closing the door will not mend it.
   bool refuse_flooders = false;
   bool short_of_flows = false;         ///< The sites' tables are nearly full.
   bool crowded_by_flows = false;       ///< They are so even without the connections that have closed.
   double moving_share = 0;             ///< Of the answers, after which the connection should close.
   std::map<size_t, Service> services;  ///< By number.
   std::vector<SourceId> evicted;       ///< The sources that are losing many connections.
+  bool is_short = false;               ///< Of room of any kind. Only then do traits weigh.
+  std::vector<TraitValue> unnamed;     ///< The supervisor would like their texts.
 
   /// Demand from this weight up fits for none of the services that are healthy here.
   [[nodiscard]] Weight excess_from() const;

@@ -6,6 +6,7 @@ namespace seawall::admission {
 namespace {
 
 constexpr double kBorrowAboveLoad = 0.75;
+constexpr double kSwampingLoad = 1.5;
 
 // Shares of the sockets, or of the flow entries.
 constexpr double kFilling = 0.91;  // above it, connections that ask for nothing go
@@ -16,6 +17,8 @@ constexpr double kLingerS = 2;
 
 /// Each change wakes every connection.
 constexpr Duration kFillingLasts = 1min;
+
+constexpr Duration kShortageLasts = 5s;
 
 constexpr size_t kFloodersInAReport = 100;
 constexpr size_t kMostFloodersToTell = 100 * kFloodersInAReport;
@@ -36,18 +39,24 @@ bool is_sane(const Report& report) {
 }  // namespace
 
 // Room for every source of its connections, but no more than its cap could make notable.
-size_t Supervisor::bytes_for_sources(NodeId self, const config::MeshConfig& config) {
+size_t Supervisor::bytes_for_histories(NodeId self, const config::MeshConfig& config) {
   size_t cap = 0;
   for (const config::Origin& origin : config.origins) {
     if (std::ranges::count(origin.gateways, self, &config::Gateway::id) > 0) cap = origin.cap_rps;
   }
-  return Sources::bytes_for(std::clamp<size_t>(4 * cap, 1U << 13, 1U << 19));
+  return Histories::bytes_for(std::clamp<size_t>(4 * cap, 1U << 16, 1U << 19));
 }
 
-Supervisor::Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts, const Sources& sources,
-                       std::uint64_t seed, Instant now)
-    : self_(self), random_(seed), counts_(counts), sources_(sources), sockets_(random_()), last_tick_(now) {
-  sources_.set_seed(counts_.seed = random_());
+Supervisor::Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts,
+                       const Histories& histories, std::uint64_t seed, Instant now)
+    : self_(self),
+      random_(seed),
+      counts_(counts),
+      histories_(histories),
+      sockets_(random_()),
+      last_tick_(now) {
+  sources().set_seed(counts_.seed = random_());
+  histories_.baseline.set_seed(counts_.seed);
   reconfigure(config, now);
 }
 
@@ -85,15 +94,60 @@ void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instan
   since_tick_.detours += summary.detours;
   since_tick_.guests += summary.guests;
   for (const auto& [source, usage] : summary.usage) {
+    gossip_.add(source, usage.requests);
+    if (usage.requests.refused > 0) short_until_ = now + kShortageLasts;
     Usage counted = usage;
     if (counts_only_) counted.ignored = 0;
-    const std::uint32_t pool = usage.refused + usage.eager > 0 ? sockets_.pool_of(source) : 0;
-    const Sources::Finding finding = sources_.record(source, counted, pool, now);
+    const std::uint32_t pool = sockets_.pool_of(source);
+    if (sources().is_crowd(source, pool, now)) {
+      sources().record_crowd(source, now);
+      gossip_.add_crowd(source);
+    }
+    const Sources::Finding finding = sources().record(source, counted, pool, now);
     if (finding == Sources::Finding::ban) bans_.push_back(source);
     if (finding != Sources::Finding::none && flooders_.size() < kMostFloodersToTell)
       flooders_.push_back(source);
   }
+  record_traits(summary, now);
   for (const std::uint64_t connection : summary.closed) sockets_.close(connection << kShardBits | shard);
+}
+
+void Supervisor::record_traits(const Summary& summary, Instant now) {
+  absl::flat_hash_map<TraitValue, Activity> sums;
+  const auto record = [&](TraitValue value, const Activity& activity) {
+    histories_.baseline.record(value, activity, now);
+    gossip_.add(value, activity);
+  };
+  for (const auto& [value, activity] : summary.traits) {
+    if (const auto pool = histories_.baseline.pool_of(value, now)) sums[*pool] += activity;
+    if (trait_of(value) == Trait::route) sums[Baseline::kAll] += activity;
+  }
+  for (const auto& [sum, activity] : sums) record(sum, activity);
+  for (const auto& [value, activity] : summary.traits) record(value, activity);
+  for (const auto& [value, text] : summary.texts) outgrown_.name(value, {text.begin(), text.end()});
+}
+
+void Supervisor::count_time(const Load& mesh, bool sheds, Duration elapsed) {
+  // Behind a closed door the demand fits, but only because the rest of it is not seen.
+  const bool had_room = !sheds && !door_.closed() && mesh.demand.below() < mesh.capacity();
+  sources().count_time(elapsed, had_room);
+  // Time before the first clients would make all their traits look new.
+  const bool is_asked = histories_.baseline.rates(Baseline::kAll, last_tick_).now > 1 / kRecentS;
+  histories_.baseline.count_time(is_asked ? elapsed : 0s, had_room);
+  if (!had_room || mesh.demand.below(kWeights) > kBusyLoad * mesh.home)
+    short_until_ = last_tick_ + kShortageLasts;
+}
+
+void Supervisor::share_histories(Orders& orders, Instant now) {
+  orders.news = gossip_.take(now);
+  if (orders.news) outgrown_.review(*orders.news, histories_.baseline, now);
+  for (auto& [id, peer] : peers_) {
+    if (!peer.is_fresh(now) || now < peer.next_bequest ||
+        !should_inherit(peer.report.baseline_age_s(), histories_.baseline.age_s()))
+      continue;
+    peer.next_bequest = now + 5s;
+    orders.heirs.push_back(id);
+  }
 }
 
 void Supervisor::on_shard_exit(ShardIndex shard) {
@@ -112,7 +166,7 @@ void Supervisor::handle_report(NodeId from, const Report& report, Instant now) {
     share_.borrow(from, report.loan(), since);
     set_limit(set_aside_, now);  // or the loan would lie idle until the next tick
   }
-  for (const std::uint64_t source : report.flooders()) sources_.record_flooder({source}, now);
+  for (const std::uint64_t source : report.flooders()) sources().record_flooder({source}, now);
 }
 
 Tick Supervisor::measure(Duration elapsed) {
@@ -169,6 +223,7 @@ Report Supervisor::own_report(Instant now) {
   report.set_new_connections(std::max(0.0, sockets_.count() - settled_connections_.value));
   report.set_lingering(std::lround(closings_.value * kLingerS));
   report.set_withdrawn(conditions_.withdrawn || sockets_.count() >= kNearlyFull * max_connections_);
+  report.set_baseline_age_s(histories_.baseline.age_s());
   report.set_draining(conditions_.draining);
   const bool lends_its_share =
       conditions_.withdrawn && std::ranges::any_of(peers_, [&](const auto& entry) {
@@ -311,7 +366,7 @@ std::vector<Supervisor::Eviction> Supervisor::choose_evictions(double flows, Ins
   std::vector<Eviction> evictions;
   for (const std::uint64_t id :
        sockets_.evict(std::min(std::ceil(excess / 3), kMostInATick), flows / max_flows_ > kVeryCrowded,
-                      sources_, now, conditions_.is_exempt))
+                      sources(), now, conditions_.is_exempt))
     evictions.push_back({static_cast<ShardIndex>(id), id >> kShardBits});
   return evictions;
 }
@@ -333,15 +388,16 @@ Supervisor::Orders Supervisor::tick(Instant now) {
     all += origin;
   }
   door_.update(loads, tick);
-  sources_.count_time(tick.elapsed, !sheds && loads.mesh.demand.below() < loads.mesh.capacity());
+  count_time(loads.mesh, sheds, tick.elapsed);
   refuse_flooders_ = loads.mesh.demand.below(kWeights) > kBusyLoad * loads.mesh.home;
   // The busy mesh is what lets a suspect be refused, and so shows whether it is a flooder.
   if (loads.mesh.demand.below() > kBusyLoad * loads.mesh.home) busy_until_ = now + 1s;
-  sources_.set_under_attack(now < busy_until_ &&
-                            loads.mesh.demand.by_weight[kFlooder] > (1 - kBusyLoad) * loads.mesh.home);
+  sources().set_under_attack(now < busy_until_ &&
+                             loads.mesh.demand.by_weight[kFlooder] > (1 - kBusyLoad) * loads.mesh.home);
 
   Orders orders{.bans = std::exchange(bans_, {}), .evictions = choose_evictions(all.connections, now)};
   for (const auto& [id, peer] : peers_) orders.reports.emplace_back(id, own);
+  share_histories(orders, now);
   add_loans(orders.reports, loads, tick.elapsed, now);
   // Headroom leaves a few permits unused, so there is more of it during an attack.
   const bool has_flooders = loads.mesh.demand.by_weight[kFlooder] >= 1;
@@ -351,7 +407,9 @@ Supervisor::Orders Supervisor::tick(Instant now) {
                       .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,
                       .crowded_by_flows = all.connections > kCrowded * max_flows_,
                       .moving_share = door_.moving_share(),
-                      .evicted = sockets_.losing_many()};
+                      .evicted = sockets_.losing_many(),
+                      .is_short = is_short(),
+                      .unnamed = outgrown_.unnamed()};
   for (size_t service = 0; service < services_.size(); ++service)
     orders.allowance.services[services_[service].number] =
         terms_for(service, own, origins, tick.elapsed, now);
@@ -359,6 +417,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   if (orders.allowance.excess_from() == 0) {
     if (now - std::exchange(last_excess_, now) > 20s) excess_began_ = now;
     orders.allowance.overloaded = now - excess_began_ > 1s;
+    orders.allowance.swamped = loads.mesh.demand.below(kHeavy) > kSwampingLoad * loads.mesh.home;
   }
   if (has_flooders)
     orders.allowance.headroom_from = std::clamp(orders.allowance.excess_from(), kHeavy, kChurner);
@@ -370,6 +429,7 @@ flows::Room Supervisor::room() const {
   if (own_fullness >= kNearlyFull) return {};
   flows::Room room = door_.room();
   if (conditions_.withdrawn || own_fullness > kCrowded) room.wanted = 0;
+  room.takes_regulars = !conditions_.withdrawn && share_.home() > 0;
   return room;
 }
 

@@ -6,6 +6,8 @@
 
 #include "admission/counts.hpp"
 #include "admission/door.hpp"
+#include "admission/gossip.hpp"
+#include "admission/outgrown.hpp"
 #include "admission/share.hpp"
 #include "admission/sockets.hpp"
 #include "admission/summary.hpp"
@@ -22,15 +24,17 @@ class Supervisor {
   struct Orders {
     Allowance allowance;                             ///< For every shard.
     std::vector<std::pair<NodeId, Report>> reports;  ///< To be sent as datagrams.
+    std::optional<News> news;                        ///< For each gateway that gets a report.
+    std::vector<NodeId> heirs;                       ///< They should be sent whole_histories().
     std::vector<SourceId> bans;
     /// Connections to close. They count until they have.
     std::vector<Eviction> evictions;
   };
 
-  /// The size of the memory for this gateway's Sources.
-  static size_t bytes_for_sources(NodeId self, const config::MeshConfig& config);
+  /// The size of the memory for this gateway's Histories.
+  static size_t bytes_for_histories(NodeId self, const config::MeshConfig& config);
 
-  Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts, const Sources& sources,
+  Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts, const Histories& histories,
              std::uint64_t seed, Instant now);
   void reconfigure(const config::MeshConfig& config, Instant now);
   /// What the Allotment allows.
@@ -43,7 +47,14 @@ class Supervisor {
   void handle_report(NodeId from, const Report& report, Instant now);
   Orders tick(Instant now);
 
-  Sources& sources() { return sources_; }
+  Histories& histories() { return histories_; }
+  Sources& sources() { return histories_.sources; }
+  /// The trait values of this gateway's clients that have outgrown their baseline, with room or without.
+  [[nodiscard]] std::vector<Outgrown::Value> outgrown(Instant now) const {
+    return outgrown_.list(histories_.baseline, now);
+  }
+  /// Whether room of any kind is short, so that those give way.
+  [[nodiscard]] bool is_short() const { return last_tick_ < short_until_; }
   Sockets& sockets() { return sockets_; }
   [[nodiscard]] flows::Room room() const;
   [[nodiscard]] bool is_short_of_connections() const { return last_tick_ < filling_until_; }
@@ -59,6 +70,7 @@ class Supervisor {
     size_t origin = 0;
     Report report;
     std::optional<Instant> heard;
+    Instant next_bequest;
 
     [[nodiscard]] bool is_live(Instant now) const { return heard && now - *heard < 1s && report.home() > 0; }
     /// A detour to a dead host ends in doubt.
@@ -77,6 +89,9 @@ class Supervisor {
     double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
   };
 
+  void record_traits(const Summary& summary, Instant now);
+  void count_time(const Load& mesh, bool sheds, Duration elapsed);
+  void share_histories(Orders& orders, Instant now);
   Tick measure(Duration elapsed);
   Report own_report(Instant now);
   [[nodiscard]] bool is_healthy(size_t service) const;
@@ -103,7 +118,9 @@ class Supervisor {
 
   Random random_;
   Counts& counts_;
-  Sources sources_;
+  Histories histories_;
+  Gossip gossip_;
+  Outgrown outgrown_;
   Sockets sockets_;
   Share share_;
   Door door_;
@@ -127,6 +144,7 @@ class Supervisor {
   Instant last_excess_;
   Instant busy_until_;  ///< Without its flooders.
   Instant filling_until_;
+  Instant short_until_;
   int unread_before_ = 0;
   bool refuse_flooders_ = false;
 };

@@ -1,5 +1,6 @@
 #include "admission/supervisor_end.hpp"
 
+#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
 #include "admission/notary.hpp"
@@ -26,12 +27,12 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
       shards_(shards),
       on_ban_(std::move(on_ban)),
       counts_memory_(sizeof(Counts), ipc::SharedMemory::Access::write),
-      sources_memory_(Supervisor::bytes_for_sources(node.self().id, node.config())),
+      histories_memory_(Supervisor::bytes_for_histories(node.self().id, node.config())),
       allowance_memory_(kMostAllowanceBytes),
       counts_(*reinterpret_cast<Counts*>(counts_memory_.bytes().data())),
-      supervisor_(node.self().id, node.config(), counts_, Sources(sources_memory_.bytes()), secret_number(),
-                  Clock::now()),
-      own_shard_(node.loop(), kSupervisorsShard, counts_, supervisor_.sources()),
+      supervisor_(node.self().id, node.config(), counts_, Histories(histories_memory_.bytes()),
+                  secret_number(), Clock::now()),
+      own_shard_(node.loop(), kSupervisorsShard, counts_, supervisor_.histories()),
       custody_(node, shards, counts_, own_shard_),
       allotment_(node.self().id, node.config()),
       is_busy_(shards.size()),
@@ -40,7 +41,7 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
   shards.on_start([this](ipc::ShardId id) {
     shards_.send(
         id.index, ipc::Subject::admission, {},
-        {counts_memory_.fd(), sources_memory_.fd(), allowance_memory_.fd(), custody_.unread_file().fd()});
+        {counts_memory_.fd(), histories_memory_.fd(), allowance_memory_.fd(), custody_.unread_file().fd()});
   });
   shards.on_exit([this](ipc::ShardId id) {
     is_busy_[id.index] = false;
@@ -69,6 +70,10 @@ void SupervisorEnd::listen_to_mesh() {
     if (!report) return;
     if (!from.reachable) report->clear_services();  // it would not hear of a guest
     supervisor_.handle_report(from.id, *report, Clock::now());
+  });
+  node_.mesh().on_receive(mesh::Topic::histories, [this](const mesh::Peer& from, ByteView payload) {
+    if (from.role != config::Role::gateway) return;
+    if (const auto news = mesh::decode<News>(payload)) learn(*news, supervisor_.histories(), Clock::now());
   });
   node_.mesh().on_receive(mesh::Topic::attestations, [this](const mesh::Peer& from, ByteView payload) {
     const auto attestation = mesh::decode<Attestation>(payload);
@@ -130,13 +135,27 @@ void SupervisorEnd::tick() {
   const Instant now = Clock::now();
   const Supervisor::Orders orders = supervisor_.tick(now);
   suspects_.tick(now);
-  for (const auto& [to, report] : orders.reports)
-    node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
+  tell_gateways(orders, now);
   for (const SourceId source : orders.bans) on_ban_(address_of(source), Sources::kBan);
   instruct_shards(orders);
   if (const auto summary = own_shard_.allow(orders.allowance, now))
     supervisor_.handle_summary(kSupervisorsShard, *summary, now);
   own_shard_.schedule(now);
+}
+
+void SupervisorEnd::tell_gateways(const Supervisor::Orders& orders, Instant now) {
+  const std::string news = orders.news ? orders.news->SerializeAsString() : "";
+  for (const auto& [to, report] : orders.reports) {
+    node_.mesh().send_datagram(to, mesh::Topic::cap, as_bytes(report.SerializeAsString()));
+    // News that piled up for a silent gateway would look like a burst when it arrived.
+    if (const mesh::Peer* peer = node_.mesh().find_peer(to);
+        !news.empty() && peer != nullptr && peer->reachable)
+      node_.mesh().send_datagram(to, mesh::Topic::histories, as_bytes(news));
+  }
+  if (orders.heirs.empty()) return;
+  const std::string whole = whole_histories(supervisor_.histories(), now).SerializeAsString();
+  for (const NodeId heir : orders.heirs)
+    node_.mesh().send_message(heir, mesh::Topic::histories, as_bytes(whole));
 }
 
 void SupervisorEnd::instruct_shards(const Supervisor::Orders& orders) {
@@ -159,6 +178,13 @@ http::Json SupervisorEnd::status() const {
   http::Json bots = http::Json::array();
   for (const auto& [source, per_s] : suspects_.top())
     bots.push_back({{"source", address_of(source).to_string()}, {"per_s", per_s}});
+  http::Json outgrown = http::Json::array();
+  for (const auto& [value, text, rates] : supervisor_.outgrown(Clock::now())) {
+    outgrown.push_back({{"trait", kTraitNames[index_of(trait_of(value))]},
+                        {"value", absl::CHexEscape(text)},
+                        {"per_s", std::round(rates.now)},
+                        {"usual_per_s", std::round(rates.usual)}});
+  }
   return {{"share_rps", supervisor_.share().total()},
           {"usable_rps", usable_rps()},
           {"unread", counts_[Counts::kUnread]},
@@ -170,6 +196,8 @@ http::Json SupervisorEnd::status() const {
           {"refused", counters().refused},
           {"shed", counters().shed},
           {"top_bots", bots},
+          {"short_of_room", supervisor_.is_short()},
+          {"outgrown", outgrown},
           {"hosts", own_shard_.hosts()}};
 }
 

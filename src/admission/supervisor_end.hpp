@@ -36,6 +36,7 @@ class SupervisorEnd {
   void review_allotment();
   void measure_usable_share();
   [[nodiscard]] double usable_rps() const;
+  void tell_gateways(const Supervisor::Orders& orders, Instant now);
   void instruct_shards(const Supervisor::Orders& orders);
 
   /// Summed over all shards, past and present.
@@ -47,7 +48,7 @@ class SupervisorEnd {
   ipc::ShardPool& shards_;
   OnBan on_ban_;
   ipc::SharedMemory counts_memory_;
-  ipc::SharedMemory sources_memory_;
+  ipc::SharedMemory histories_memory_;
   ipc::SharedMemory allowance_memory_;
   Counts& counts_;
   ipc::Bulletin allowances_{allowance_memory_.bytes()};

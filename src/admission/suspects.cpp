@@ -12,11 +12,11 @@ constexpr size_t kMostCounted = 1U << 14;
 
 void Suspects::add(const Summary& summary, const Sources& sources, Instant now) {
   for (const auto& [source, usage] : summary.usage) {
-    const double handshakes = usage.asked[index_of(Resource::handshakes)];
+    const double handshakes = usage.handshakes;
     if (const auto known = counts_.find(source); known != counts_.end()) {
       known->second += handshakes + usage.repeats;
-    } else if (handshakes + usage.refused > 0 && counts_.size() < kMostCounted &&
-               sources.weigh(source, Resource::requests, 0, now) >= kBot) {
+    } else if (handshakes + usage.requests.refused > 0 && counts_.size() < kMostCounted &&
+               sources.judge(source, {}, now).weight >= kBot) {
       counts_[source] = handshakes + usage.repeats;
     }
   }

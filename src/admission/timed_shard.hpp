@@ -9,8 +9,8 @@ namespace seawall::admission {
 
 class TimedShard : public Shard {
  public:
-  TimedShard(Loop& loop, ShardIndex index, Counts& counts, const Sources& sources)
-      : Shard(index, counts, sources, secret_number()), timer_(loop, [this](Instant) { serve(); }) {}
+  TimedShard(Loop& loop, ShardIndex index, Counts& counts, const Histories& histories)
+      : Shard(index, counts, histories, secret_number()), timer_(loop, [this](Instant) { serve(); }) {}
 
   /// Call it after request(), return_unused() or allow().
   void schedule(Instant now) {

@@ -153,9 +153,14 @@ void Dataplane::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys>
   parts_->tables.set_former_keys(gateway, runs);
 }
 
-void Dataplane::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share) {
+void Dataplane::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share,
+                          std::span<const Door> for_regulars) {
   const std::scoped_lock lock(parts_->flows_mutex);
-  parts_->tables.set_doors(service, doors, refused_share);
+  parts_->tables.set_doors(service, doors, refused_share, for_regulars);
+}
+
+void Dataplane::set_regulars(std::span<const Prefix> regulars) {
+  parts_->tables.set_regulars(regulars);
 }
 
 void Dataplane::fall_silent(const Endpoint& service) {

@@ -101,8 +101,12 @@ class Dataplane {
   /// Cookies of the gateway's ended runs pass too, so that their clients can be reset. Give the latest first.
   void set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs);
   /// SYNs to a service go to the doors by weight, but for `refused_share` of them, which get a reset. With
-  /// no weight above zero, all get a reset.
-  void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share = 0);
+  /// no weight above zero, all get a reset. Those of regulars and allowed sources go to `for_regulars`
+  /// instead, if there are any.
+  void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share = 0,
+                 std::span<const Door> for_regulars = {});
+  /// IPv4 only.
+  void set_regulars(std::span<const Prefix> regulars);
   /// SYNs to a service get no answer at all until the next set_doors(). This is how it starts.
   void fall_silent(const Endpoint& service);
 

@@ -46,6 +46,10 @@ void GatewayEnd::set_room(Room room) {
   parts_->logic.set_room(std::move(room), Clock::now());
 }
 
+void GatewayEnd::send_regulars(std::span<const Prefix> regulars) {
+  parts_->logic.send_regulars(regulars);
+}
+
 void GatewayEnd::retire() {
   parts_->logic.shards().publish();
   parts_->logic.publisher().retire(Clock::now());

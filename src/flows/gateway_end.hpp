@@ -26,6 +26,8 @@ class GatewayEnd {
 
   /// Cheap, so call it as often as the answer may have changed.
   void set_room(Room room);
+  /// Tells the sites whom Room::takes_regulars is for.
+  void send_regulars(std::span<const Prefix> regulars);
 
   /// Tells the sites that this run is over, so that they reset its remaining clients without waiting.
   void retire();

@@ -11,15 +11,18 @@ namespace seawall::flows {
 ///
 /// A site gives handshakes to the nearest origin, and the less is `wanted` there, the further it will go to
 /// avoid it. What nobody wants is offered from nearest to farthest, and each takes its `bearable` share. The
-/// rest is refused at the SYN.
+/// rest is refused at the SYN, unless it is from a partner or a regular and some gateway takes those.
 struct Room {
   double wanted = 0;
   double bearable = 0;
   std::vector<std::uint64_t>
       closed_services;  ///< The stable_hash() of the name of each that it cannot serve.
+  bool takes_regulars = false;
 
   [[nodiscard]] Room for_service(std::string_view name) const {
-    return std::ranges::count(closed_services, stable_hash(name)) > 0 ? Room() : Room{wanted, bearable};
+    return std::ranges::count(closed_services, stable_hash(name)) > 0
+               ? Room()
+               : Room{wanted, bearable, {}, takes_regulars};
   }
   bool operator==(const Room&) const = default;
 };

@@ -34,6 +34,7 @@ enum class Topic : std::uint8_t {
   addresses = 31,  ///< The gateways' addresses that applications can learn.
   hearsay = 32,    ///< The stakes that a node is hearing.
   unread = 36,     ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
+  histories = 44,  ///< What sources and traits have asked for at each gateway.
 };
 
 constexpr std::uint8_t kTopicLimit = 64;

@@ -45,7 +45,7 @@ void Forwarding::set_keys(filter::GatewaySlot slot, const filter::CookieKeys& ke
 
 void Forwarding::set_doors(const Endpoint& service, const std::optional<flows::Doors>& doors) {
   if (!doors) return dataplane_.fall_silent(service);
-  dataplane_.set_doors(service, doors->doors, doors->refused_share);
+  dataplane_.set_doors(service, doors->doors, doors->refused_share, doors->for_regulars);
 }
 
 void Forwarding::send(const packet::Flow& flow, ByteView ip, flows::Link link) {

@@ -21,6 +21,7 @@ class Forwarding final : flows::Edge {
   void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,
                 std::span<const filter::CookieKeys> former) override;
   void set_doors(const Endpoint& service, const std::optional<flows::Doors>& doors) override;
+  void set_regulars(std::span<const Prefix> regulars) override { dataplane_.set_regulars(regulars); }
   void send(const packet::Flow& flow, ByteView ip, flows::Link link) override;
   void reset_recent(mesh::RunId run) override;
   [[nodiscard]] std::vector<flows::Link> dead_ends() const override;

@@ -322,12 +322,7 @@ std::optional<size_t> Crowd::choose_gateway(const Host& host) {
         {static_cast<filter::GatewaySlot>(gateway), rooms_.front()[gateway], distance(host, gateway)});
   }
   std::ranges::sort(by_distance, {}, [](const auto& origin) { return origin.front().round_trip; });
-  double draw = origins.random.uniform();
-  for (const filter::Door& door : flows::share_out(by_distance).doors) {
-    draw -= door.weight;
-    if (draw < 0) return door.gateway;
-  }
-  return std::nullopt;
+  return origins.pass(flows::share_out(by_distance), host.source);
 }
 
 // As the lab judges it, but for every span of whole seconds.

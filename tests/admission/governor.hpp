@@ -11,20 +11,20 @@ namespace seawall::admission {
 /// What a gateway's processes would share, on the heap.
 struct PrivateMemory {
   PrivateMemory(NodeId self, const config::MeshConfig& config)
-      : bytes(Supervisor::bytes_for_sources(self, config)) {}
+      : bytes(Supervisor::bytes_for_histories(self, config)) {}
 
   /// Most of it is never touched, and calloc() leaves that unmapped.
   std::unique_ptr<Counts, void (*)(void*)> counts{static_cast<Counts*>(std::calloc(1, sizeof(Counts))),
                                                   std::free};
   Bytes bytes;
-  Sources sources{bytes};
+  Histories histories{bytes};
 };
 
 struct Governor {
   Governor(NodeId self, const config::MeshConfig& config, std::uint64_t seed, Instant now)
       : memory(self, config),
-        supervisor(self, config, *memory.counts, memory.sources, seed, now),
-        shard(0, *memory.counts, memory.sources, seed + 1) {}
+        supervisor(self, config, *memory.counts, memory.histories, seed, now),
+        shard(0, *memory.counts, memory.histories, seed + 1) {}
 
   /// Call it every kTickPeriod, and carry out the rest of the orders.
   Supervisor::Orders tick(Instant now) {

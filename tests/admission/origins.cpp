@@ -4,7 +4,7 @@ namespace seawall::admission {
 
 Origins::Gateway::Gateway(NodeId id, const config::MeshConfig& config, size_t shard_count, Random& random,
                           Instant now)
-    : memory(id, config), supervisor(id, config, *memory.counts, memory.sources, random(), now) {
+    : memory(id, config), supervisor(id, config, *memory.counts, memory.histories, random(), now) {
   while (shards.size() < shard_count)
     shards.emplace_back(static_cast<ShardIndex>(shards.size()), memory, random());
 }
@@ -107,6 +107,18 @@ void Origins::on_decision(size_t gateway, size_t shard, const Request& request, 
   });
 }
 
+std::optional<size_t> Origins::pass(const flows::Doors& doors, SourceId source) {
+  double draw = random.uniform();
+  for (const filter::Door& door : doors.doors) {
+    draw -= door.weight;
+    if (draw < 0) return door.gateway;
+  }
+  if (doors.for_regulars.empty()) return std::nullopt;
+  const size_t gateway = doors.for_regulars[source.value % doors.for_regulars.size()].gateway;
+  const Standing standing = gateways[gateway]->supervisor.sources().judge(source, {}, time.now()).standing;
+  return standing >= Standing::regular ? std::optional(gateway) : std::nullopt;
+}
+
 size_t Origins::accept(const Application& application) {
   const std::vector<Instant>& frozen_until = application.frozen_until;
   const size_t process = random.below(frozen_until.size());
@@ -159,9 +171,15 @@ void Origins::tick(size_t index) {
   Gateway& gateway = *gateways[index];
   if (gateway.dead) return;
   const Supervisor::Orders orders = gateway.supervisor.tick(time.now());
+  const auto news = std::make_shared<News>(orders.news.value_or(News()));
+  for (const NodeId heir : orders.heirs) {
+    learn(whole_histories(gateway.supervisor.histories(), time.now()),
+          gateways[heir.value]->supervisor.histories(), time.now());
+  }
   for (const auto& [to, report] : orders.reports) {
     time.after(origin_of(to.value) == origin_of(index) ? 1ms : detour_time / 2, [=, this] {
       gateways[to.value]->supervisor.handle_report({static_cast<std::uint32_t>(index)}, report, time.now());
+      learn(*news, gateways[to.value]->supervisor.histories(), time.now());
     });
   }
   const auto allowance = std::make_shared<Bytes>(encode(orders.allowance));

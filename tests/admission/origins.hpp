@@ -6,6 +6,7 @@
 
 #include <memory>
 
+#include "flows/site/doors.hpp"
 #include "tests/admission/governor.hpp"
 #include "tests/support/virtual_time.hpp"
 
@@ -33,7 +34,7 @@ class Origins {
  public:
   struct ShardProcess {
     ShardProcess(ShardIndex index, PrivateMemory& memory, std::uint64_t seed)
-        : shard(index, *memory.counts, memory.sources, seed) {}
+        : shard(index, *memory.counts, memory.histories, seed) {}
 
     Shard shard;
     Instant wake = Instant::max();
@@ -72,6 +73,11 @@ class Origins {
   /// Poisson arrivals for a while, each from its own source unless `like` names one. First requests come
   /// only as far as the door lets them.
   std::shared_ptr<Tally> offer(size_t gateway, double rps, Duration span, Request like = {});
+
+  /// As after a restart.
+  void forget_histories(size_t gateway) { std::ranges::fill(gateways[gateway]->memory.bytes, 0); }
+  /// The gateway to which a site with these doors sends a SYN, unless it refuses it.
+  std::optional<size_t> pass(const flows::Doors& doors, SourceId source);
 
   [[nodiscard]] size_t origin_of(size_t gateway) const { return gateway / gateways_each_; }
   /// The most that an origin received in any second.

@@ -102,7 +102,7 @@ TEST(DeadShard, KeepsItsUnreadPermitsUntilTheApplicationReads) {
   origins.time.run_for(1s);
   origins.gateways[0]->shards[0].paused_until = origins.time.now() + 1h;
   Origins::Gateway& gateway = *origins.gateways[0];
-  Shard heir(kSupervisorsShard, *gateway.memory.counts, gateway.memory.sources, 1);
+  Shard heir(kSupervisorsShard, *gateway.memory.counts, gateway.memory.histories, 1);
   const int unread = gateway.unread();
   for (int count = 0; count < unread; ++count) heir.take_permit({});
   gateway.supervisor.on_shard_exit(0);

@@ -25,16 +25,14 @@ class Table : public testing::Test {
   }
 
   static Usage requests(float count, float refused = 0, float ignored = 0) {
-    return {.asked = {count},
-            .served = {count - refused},
+    return {.requests = {count, count - refused, refused},
             .repeats = count,
             .eager = ignored,
-            .refused = refused,
             .ignored = ignored};
   }
 
   [[nodiscard]] Weight weight(SourceId source = kSource) const {
-    return sources.weigh(source, Resource::requests, 1, now);
+    return sources.judge(source, requests(1), now).weight;
   }
 
   Instant now{2h};
@@ -61,6 +59,29 @@ TEST_F(Table, HistoryIsEarnedWhileThereIsRoomAndKeptWhileThereIsNone) {
   EXPECT_GT(weight(), newcomer);
   behave(kSource, requests(100), 30s, 400, true);
   EXPECT_EQ(weight(), 0);
+}
+
+TEST_F(Table, RetriesOfRequestsThatWereLightDoNotCount) {
+  behave(kSource, requests(100), 4min, 400);
+  behave(kSource, {.requests = {.asked = 300, .refused = 300, .excused = 300}, .handshakes = 200}, 1min, 400,
+         true);
+  EXPECT_EQ(weight(), 0);
+  EXPECT_EQ(sources.judge(kSource, {}, now).standing, Standing::busy);
+}
+
+TEST_F(Table, ASteadyPoolIsLightThoughEveryRequestFollowsAnAnswerAtOnce) {
+  behave(kSource, requests(100), 10min, 400);
+  behave(kSource, {.requests = {.asked = 100, .served = 100}, .repeats = 100, .eager = 100}, 1min, 400, true);
+  EXPECT_EQ(weight(), 0);
+}
+
+TEST_F(Table, ASourceThatOutgrowsItsHistoryKeepsTheRateThatItHasEarned) {
+  behave(kSource, requests(100), 10min, 400);
+  behave(kSource, requests(400), 1min, 400, true);
+  Random random(1);
+  int light = 0;
+  for (int i = 0; i < 4000; ++i) light += sources.judge(kSource, {}, now, &random).weight == 0 ? 1 : 0;
+  EXPECT_NEAR(light, 1000, 100);
 }
 
 TEST_F(Table, AMillionStrangersPushOutNoRegular) {

@@ -97,6 +97,23 @@ TEST_P(Answers, AreResetsWhenNoDoorIsOpen) {
   EXPECT_EQ(rig.verdict(final_ack()), Verdict::handshake);
 }
 
+TEST_P(Answers, LetRegularsThroughAClosedDoor) {
+  const IpAddress client = IpAddress::from_v4(kFlow.client);
+  rig.tables().set_doors(service(), {}, 1, std::array{Door{kSlot, 1}});
+  std::vector<Prefix> others;
+  for (uint32_t i = 1; i <= 1000; ++i) others.emplace_back(IpAddress::from_v4(client.v4() + i), 32);
+  for (const int length : {32, 20, 0}) {
+    rig.tables().set_regulars(others);
+    EXPECT_EQ(rig.verdict(syn()), Verdict::syn_refused);
+    std::vector<Prefix> all = others;
+    all.emplace_back(client, length);
+    rig.tables().set_regulars(all);
+    EXPECT_EQ(rig.verdict(syn()), Verdict::syn_answered) << length;
+  }
+  rig.tables().set_doors(service(), {}, 1);
+  EXPECT_EQ(rig.verdict(syn()), Verdict::syn_refused);
+}
+
 TEST_P(Answers, StopWhenTheSiteKnowsNoGateway) {
   rig.tables().set_keys(kSlot, {});
   EXPECT_EQ(rig.verdict(syn()), Verdict::no_gateway);

@@ -6,6 +6,7 @@
 
 #include "filter/core/flow_lookup.hpp"
 #include "filter/core/inspect.hpp"
+#include "filter/core/regulars.hpp"
 #include "filter/core/syn_limit.hpp"
 
 namespace seawall::filter {
@@ -75,7 +76,8 @@ class Judge {
         enforce(Verdict::rule_limit)) {
       return Verdict::rule_limit;
     }
-    return verdict == Verdict::syn_answered ? for_syn() : for_segment(verdict, ruling == Ruling::allow);
+    const bool is_allowed = ruling == Ruling::allow;
+    return verdict == Verdict::syn_answered ? for_syn(is_allowed) : for_segment(verdict, is_allowed);
   }
 
   /// A client whose flow is lost keeps sending its data, and is owed a reset.
@@ -129,10 +131,17 @@ class Judge {
     return false;
   }
 
-  Verdict for_syn() {
+  [[nodiscard]] uint8_t door_for(uint64_t hash, bool is_allowed) const {
+    const uint32_t service = seen_.service_index % kMaxServices;
+    const uint32_t cell = hash >> 40 & (kDoorCells - 1);
+    const uint8_t door = load(state().doors[service][cell]);
+    if (door != kDoorShut || !(is_allowed || is_regular(state(), seen_.source))) return door;
+    return load(state().regulars.doors[service][cell]);
+  }
+
+  Verdict for_syn(bool is_allowed) {
     const uint64_t hash = syn_hash(state(), flow_key(), seen_.sequence);
-    const uint8_t door =
-        load(state().doors[seen_.service_index % kMaxServices][hash >> 40 & (kDoorCells - 1)]);
+    const uint8_t door = door_for(hash, is_allowed);
     decision_.gateway = (door - 1U) % kGatewaySlots;
     const CookieKeys& keys = state().gateways[decision_.gateway];
     if (door == kDoorSilent || (door != kDoorShut && !keys.keys[keys.signing & 1].is_set())) {

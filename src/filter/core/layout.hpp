@@ -161,6 +161,15 @@ constexpr uint8_t kDoorSilent = 0;
 constexpr uint8_t kDoorShut = 0xff;
 constexpr uint32_t kDoorCells = 256;
 
+/// See regulars.hpp.
+struct Regulars {
+  static constexpr uint32_t kWordBits = 15;
+
+  uint8_t doors[kMaxServices][kDoorCells];  ///< For their SYNs that find the usual cell shut.
+  List<uint8_t, 33> lengths;                ///< Of their prefixes.
+  uint64_t words[1U << kWordBits];
+};
+
 /// Which frames are copied to the daemon for people to look at.
 struct Sampling {
   uint64_t share;             ///< Of 2^64: the frames that go to the estimate of top sources.
@@ -246,6 +255,7 @@ struct State {
   CookieKeys gateways[kGatewaySlots];
   FormerKeys former_keys[kGatewaySlots][2];
   uint8_t doors[kMaxServices][kDoorCells];
+  Regulars regulars;
   Scratch scratch;
 };
 

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "base/error.hpp"
+#include "filter/core/regulars.hpp"
 #include "filter/tables/policy.hpp"
 
 namespace seawall::filter {
@@ -116,10 +118,27 @@ void Tables::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> ru
   }
 }
 
-void Tables::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share) {
+void Tables::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share,
+                       std::span<const Door> for_regulars) {
   if (const auto index = service_index(service)) {
+    std::ranges::copy(spread(for_regulars, 0), state().regulars.doors[*index]);
     std::ranges::copy(spread(doors, refused_share), state().doors[*index]);
   }
+}
+
+// No word is cleared in place, so a regular who stays one is never missed meanwhile.
+void Tables::set_regulars(std::span<const Prefix> regulars) {
+  Regulars& shared = state().regulars;
+  std::vector<uint64_t> words(std::size(shared.words));
+  std::set<uint8_t, std::greater<>> lengths;
+  for (const Prefix& prefix : regulars) {
+    const RegularMark mark = mark_of_regular(state(), prefix.address().v4(), prefix.length());
+    words[mark.word] |= mark.bits;
+    lengths.insert(prefix.length());
+  }
+  std::ranges::copy(words, shared.words);
+  std::ranges::copy(lengths, shared.lengths.entries);
+  shared.lengths.size = lengths.size();
 }
 
 void Tables::fall_silent(const Endpoint& service) {

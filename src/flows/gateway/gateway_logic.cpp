@@ -79,8 +79,23 @@ void GatewayLogic::set_room(Room room, Instant now) {
   room_ = std::move(room);
   if (differs_notably(room_.wanted, published_room_.wanted) ||
       differs_notably(room_.bearable, published_room_.bearable) ||
+      room_.takes_regulars != published_room_.takes_regulars ||
       room_.closed_services != published_room_.closed_services) {
     send_beacons(now);
+  }
+}
+
+void GatewayLogic::send_regulars(std::span<const Prefix> regulars) {
+  v1::GatewayMessage message;
+  auto& listed = *message.mutable_regulars();
+  for (const Prefix& prefix : regulars) {
+    if (!prefix.address().is_v4()) continue;
+    listed.add_addresses(prefix.address().v4());
+    listed.mutable_lengths()->push_back(static_cast<char>(prefix.length()));
+  }
+  const std::string payload = message.SerializeAsString();
+  for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
+    if (site.reachable) mesh_.send_message(site.id, mesh::Topic::gateways, as_bytes(payload));
   }
 }
 
@@ -91,6 +106,7 @@ std::string GatewayLogic::beacon() {
   beacon.set_position(publisher_.run().position);
   beacon.set_wanted(static_cast<float>(room_.wanted));
   beacon.set_bearable(static_cast<float>(room_.bearable));
+  beacon.set_takes_regulars(room_.takes_regulars);
   beacon.mutable_closed_services()->Assign(room_.closed_services.begin(), room_.closed_services.end());
   return message.SerializeAsString();
 }

@@ -22,6 +22,7 @@ class GatewayLogic {
   void handle_directory(const mesh::Peer& from, ByteView payload, Instant now);
   void tick(Instant now);
   void set_room(Room room, Instant now);
+  void send_regulars(std::span<const Prefix> regulars);
 
   ShardRoster& shards() { return shards_; }
   Publisher& publisher() { return publisher_; }

@@ -70,6 +70,12 @@ Doors share_out(std::span<const Origin> origins) {
   for (filter::GatewaySlot slot = 0; slot < filter::kGatewaySlots; ++slot) {
     if (weights[slot] > 0) result.doors.push_back({slot, weights[slot]});
   }
+  for (const Origin& origin : origins) {
+    for (const OpenGateway& gateway : origin) {
+      if (gateway.room.takes_regulars) result.for_regulars.push_back({gateway.slot, 1});
+    }
+    if (!result.for_regulars.empty()) break;
+  }
   return result;
 }
 

@@ -19,6 +19,7 @@ struct OpenGateway {
 struct Doors {
   std::vector<filter::Door> doors;
   double refused_share = 0;
+  std::vector<filter::Door> for_regulars;  ///< Those among the refused.
 };
 
 /// `origins` holds the reachable gateways of each origin, the nearest origin first.

@@ -24,6 +24,8 @@ class Edge {
                         std::span<const filter::CookieKeys> former) = 0;
   /// Without doors, SYNs get no answer at all.
   virtual void set_doors(const Endpoint& service, const std::optional<Doors>& doors) = 0;
+  /// Those for whom Doors::for_regulars are.
+  virtual void set_regulars(std::span<const Prefix> /*regulars*/) {}
   /// Has the flow's thread send a packet to its client.
   virtual void send(const packet::Flow& flow, ByteView ip, Link link) = 0;
   /// Has each thread call Forwarder::reset_recent().

@@ -35,6 +35,8 @@ void Roster::handle_session(const mesh::Peer& peer) {
 void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now) {
   if (from.role == config::Role::site) return;
   if (message.has_beacon() && from.role == config::Role::gateway) take_beacon(from, message.beacon(), now);
+  if (message.has_regulars() && from.role == config::Role::gateway)
+    take_regulars(from.id, message.regulars());
   for (const std::uint32_t id : message.testimony().silent_gateways()) {
     if (config_.find_gateway(NodeId{id}) != nullptr) entries_[NodeId{id}].accusers[from.id] = now;
   }
@@ -48,7 +50,27 @@ void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beaco
   entry.last_beacon = now;
   entry.room = Room{as_share(beacon.wanted()),
                     as_share(beacon.bearable()),
-                    {beacon.closed_services().begin(), beacon.closed_services().end()}};
+                    {beacon.closed_services().begin(), beacon.closed_services().end()},
+                    beacon.takes_regulars()};
+}
+
+void Roster::take_regulars(NodeId from, const v1::GatewayMessage::Regulars& listed) {
+  if (std::cmp_not_equal(listed.addresses_size(), listed.lengths().size())) return;
+  std::vector<Prefix>& regulars = entries_[from].regulars = {};
+  for (int index = 0; index < listed.addresses_size(); ++index) {
+    regulars.emplace_back(IpAddress::from_v4(listed.addresses(index)),
+                          std::min<std::uint8_t>(listed.lengths()[index], 32));
+  }
+  has_new_regulars_ = true;
+}
+
+void Roster::give_regulars() {
+  std::vector<Prefix> all;
+  for (const auto& [id, entry] : entries_) {
+    if (config_.find_gateway(id) != nullptr)
+      all.insert(all.end(), entry.regulars.begin(), entry.regulars.end());
+  }
+  edge_.set_regulars(all);
 }
 
 void Roster::refresh(Instant now) {
@@ -68,6 +90,7 @@ void Roster::refresh(Instant now) {
   }
   for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {}, {});
   count_gone_flows(now);
+  if (std::exchange(has_new_regulars_, false)) give_regulars();
   for (const config::Service& service : config_.services) {
     std::optional<Doors> doors = doors_for(service);
     if (doors && edge_.flow_fullness() >= 1) doors = Doors{.refused_share = 1};

@@ -157,6 +157,8 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     close();
   }
 
+  void report_rejected() override { admitter_.admission_.shard().count_rejected(request_, screened_); }
+
  private:
   void consider(proxy::Query query) override {
     const Instant now = Clock::now();
@@ -164,11 +166,13 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     ++admitter_.report_.levels.requests;
     admitter_.report_.counts.later_requests += query.is_first || query.passage != nullptr ? 0 : 1;
     request_ = admitter_.describe(query, now);
+    const RequestTraits traits(admitter_.trait_key_, query);
+    if (request_.is_weighed()) request_.traits = traits.digests();
     hops_ = query.passage != nullptr ? query.passage->hops() : 0;
     const Duration ledger_lag = query.keyed ? admitter_.ledger_.lag(now) : Duration();
     const Duration lag =
         std::max({now - query.behind_since, ledger_lag, admitter_.node_.mesh().input_lag(now)});
-    screened_ = admitter_.admission_.shard().screen(request_, lag, now);
+    screened_ = admitter_.admission_.shard().screen(request_, lag, now, &traits);
     if (screened_.is_refusal()) return refuse(refusal_for(screened_), screened_.move_client);
 
     if (is_early_ && (query.keyed != keyed_ || query.service != service_ || query.long_body)) drop_claim();

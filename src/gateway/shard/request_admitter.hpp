@@ -6,6 +6,7 @@
 
 #include "admission/shard_end.hpp"
 #include "detour/router.hpp"
+#include "gateway/shard/request_traits.hpp"
 #include "gateway/shard_report.hpp"
 #include "ledger/shard_end.hpp"
 #include "node/shard_node.hpp"
@@ -20,6 +21,8 @@ class RequestAdmitter final : public proxy::Admitter {
   /// It adds to the counts in `report`, and keeps its levels of requests.
   RequestAdmitter(node::ShardNode& node, admission::ShardEnd& admission, ledger::ShardEnd& ledger,
                   const detour::Router& router, IsProtected is_protected, ShardReport& report);
+
+  void set_trait_key(const TraitKey& key) { trait_key_ = key; }
 
   std::unique_ptr<proxy::Ticket> new_ticket() override;
   /// It holds the key for a second at most.
@@ -41,6 +44,7 @@ class RequestAdmitter final : public proxy::Admitter {
   ledger::ShardEnd& ledger_;
   const detour::Router& router_;
   IsProtected is_protected_;
+  TraitKey trait_key_;
   ShardReport& report_;
   absl::flat_hash_set<Case*> watched_;  ///< They wait for a claim, or hold an early one.
   Timer deadlines_;

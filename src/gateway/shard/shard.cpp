@@ -49,6 +49,7 @@ void Shard::obey(const ipc::Message& message) {
     for (const auto& service : orders.setup().services())
       endpoints_[service.name()] = Endpoint::parse(service.endpoint()).value();
   }
+  if (orders.has_trait_key()) admitter_.set_trait_key(ipc::from_bytes<TraitKey>(orders.trait_key()));
   if (orders.has_partners()) partners_ = rollout::Partners::from_message(as_bytes(orders.partners())).value();
   for (const std::string& address : orders.banned_addresses())
     server_.ban(IpAddress::from_bytes(as_bytes(address)));

@@ -50,6 +50,7 @@ class Gateway {
  private:
   Supervisor::Handlers supervisor_handlers() {
     return {.on_room = [this](flows::Room room) { tunnels_.set_room(std::move(room)); },
+            .on_regulars = [this](std::span<const Prefix> regulars) { tunnels_.send_regulars(regulars); },
             .on_ban = [this](const IpAddress& source, Duration lifetime) { rules_.block(source, lifetime); },
             .partners = [this]() -> const rollout::Partners& { return rules_.partners(); }};
   }

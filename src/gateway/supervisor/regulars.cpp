@@ -14,7 +14,6 @@ constexpr std::string_view kVersion2 = "seawall regulars 2";
 constexpr float kRateInVersion1 = 10;
 
 constexpr float kLeastRate = 1;
-constexpr size_t kMostRegulars = 50'000;
 
 }  // namespace
 
@@ -25,6 +24,18 @@ Regulars::Regulars(Loop& loop, Path file, admission::Sources& sources)
       disk_(loop, 1),
       saving_(loop, 20s, [this](Instant now) { save(now); }) {
   load();
+}
+
+std::optional<std::vector<Prefix>> Regulars::for_sites(const std::vector<Prefix>& partners, Instant now) {
+  if (now < next_for_sites_) return std::nullopt;
+  next_for_sites_ = now + 10s;
+  std::vector<Prefix> prefixes = partners;
+  for (const auto& [source, rate] : sources_.regulars(admission::Sources::kRegularRate, now)) {
+    if (sources_.judge(source, {}, now).standing < admission::Standing::regular) continue;
+    const IpAddress address = admission::address_of(source);
+    prefixes.emplace_back(address, address.is_v4() ? 32 : 64);
+  }
+  return prefixes;
 }
 
 void Regulars::load() {
@@ -38,16 +49,13 @@ void Regulars::load() {
     float rate = 0;
     if (!(words >> text >> rate)) rate = kRateInVersion1;
     if (const auto address = IpAddress::parse(text); address && rate > 0 && rate < 1e9)
-      sources_.restore(admission::source_of(*address), rate, Clock::now());
+      sources_.restore({admission::source_of(*address).value, rate}, Clock::now());
   }
 }
 
 void Regulars::save(Instant now) {
-  auto regulars = sources_.regulars(kLeastRate, now);
-  std::ranges::sort(regulars, std::greater(), [](const auto& regular) { return regular.second; });
-  regulars.resize(std::min(regulars.size(), kMostRegulars));
   std::string text = fmt::format("{}\n", kVersion2);
-  for (const auto& [source, rate] : regulars)
+  for (const auto& [source, rate] : sources_.regulars(kLeastRate, now))
     text += fmt::format("{} {:.0f}\n", admission::address_of(source).to_string(), rate);
   if (text == saved_) return;
   disk_.run(

@@ -13,12 +13,16 @@ class Regulars {
   /// The file is only a head start, so one that is missing or unreadable is no error.
   Regulars(Loop& loop, Path file, admission::Sources& sources);
 
+  /// Those whose connections pass a closed door. Nothing if it has given them in the last 10 s.
+  std::optional<std::vector<Prefix>> for_sites(const std::vector<Prefix>& partners, Instant now);
+
  private:
   void load();
   void save(Instant now);
 
   Path file_;
   admission::Sources& sources_;
+  Instant next_for_sites_;
   std::string saved_;
   ThreadPool disk_;
   Ticker saving_;

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "gateway/partners.hpp"
 #include "gateway/supervisor/setup.hpp"
+#include "identity/profile.hpp"
 #include "proxy/descriptor_budget.hpp"
 #include "proxy/keys/stored_answer.hpp"
 
@@ -58,6 +59,7 @@ size_t shards_needed(const config::GatewaySettings& settings) {
 Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command, Handlers handlers)
     : node_(node),
       handlers_(std::move(handlers)),
+      trait_key_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey).secret()),
       setup_(setup_for(node, shards_needed(node.config().gateway))),
       shards_(node.loop(), std::move(shard_command), shards_needed(node.config().gateway)),
       shard_config_(node, shards_),
@@ -107,6 +109,7 @@ void Supervisor::brief(ipc::ShardId shard) {
   *orders.mutable_setup() = setup_;
   *orders.mutable_conditions() = conditions_;
   orders.set_partners(handlers_.partners().message());
+  orders.set_trait_key(std::string(ipc::bytes_of(trait_key_)));
   shards_.send(shard.index, ipc::Subject::proxy, orders.SerializeAsString(), {usage_.fd()});
 }
 
@@ -274,6 +277,10 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   admission_.tick();  // so that the shards know of a recovery before the clients that it invites
   flows::Room room = shut ? flows::Room() : admission_.supervisor().room();
   if (!shut) room.closed_services = closed_services(node_.config().services, healthy);
+  if (room.takes_regulars && room.bearable < 1) {
+    if (const auto regulars = regulars_.for_sites(node_.config().gateway.partners, Clock::now()))
+      handlers_.on_regulars(*regulars);
+  }
   handlers_.on_room(std::move(room));
 }
 

@@ -5,6 +5,7 @@
 #include "admission/supervisor_end.hpp"
 #include "gateway/crowding.hpp"
 #include "gateway/orders.pb.h"
+#include "gateway/shard/request_traits.hpp"
 #include "gateway/shard_report.hpp"
 #include "gateway/supervisor/applications.hpp"
 #include "gateway/supervisor/dismissal.hpp"
@@ -28,6 +29,7 @@ class Supervisor {
  public:
   struct Handlers {
     std::function<void(flows::Room)> on_room;
+    std::function<void(std::span<const Prefix>)> on_regulars = [](auto) {};
     std::function<void(const IpAddress& source, Duration lifetime)> on_ban;
     std::function<const rollout::Partners&()> partners;
   };
@@ -73,6 +75,7 @@ class Supervisor {
 
   node::Node& node_;
   Handlers handlers_;
+  TraitKey trait_key_;
   proxy::wire::Setup setup_;
   config::MeshConfig described_;  // as it was for setup_, which a failed reload leaves
   Resolver resolver_;

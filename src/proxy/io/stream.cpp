@@ -130,6 +130,10 @@ const Endpoint& Stream::own_end() {
   return own_end_.emplace(from_asio(own));
 }
 
+std::string_view Stream::fingerprint() const {
+  return tls_ ? tls_->fingerprint() : "";
+}
+
 std::string_view Stream::server_name() const {
   return tls_ ? std::string_view(tls_->server_name()) : "";
 }

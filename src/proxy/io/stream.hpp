@@ -92,6 +92,8 @@ class Stream {
   [[nodiscard]] const CertifiedClient* certified_client() const;
   /// What its client named in the handshake, if anything.
   [[nodiscard]] std::string_view server_name() const;
+  /// The Ja4 of a client's hello. Empty without TLS.
+  [[nodiscard]] std::string_view fingerprint() const;
   /// Whether its TLS keys have been used so much that it should end when it can.
   [[nodiscard]] bool is_worn() const;
 

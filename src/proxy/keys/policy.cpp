@@ -122,6 +122,18 @@ bool KeyPolicy::has_bad_key(const Head& request) const {
          request.has_item("Connection", *name);
 }
 
+std::string_view KeyPolicy::credential_of(const Head& request, const Sender& sender) const {
+  for (const std::string& name : credential_fields_) {
+    if (const std::string* value = request.find(name)) return *value;
+  }
+  // A signature differs each time, so it does not tell one client's requests from another's.
+  const auto usual = std::ranges::find_if(request.fields, [](const Field& field) {
+    return is_usual_credential(field) && !field.is("Signature");
+  });
+  if (usual != request.fields.end()) return usual->value;
+  return sender.certificate ? std::string_view(sender.certificate->subject) : "";
+}
+
 Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string body_digest) const {
   const std::string& name = *key_field(request);
   Keyed keyed;

@@ -22,6 +22,8 @@ class KeyPolicy {
   [[nodiscard]] bool has_key(const Head& request) const { return key_field(request) != nullptr; }
   /// For a head that has a key, as the application will get it.
   [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest) const;
+  /// The first field that holds a credential, or else the certificate's subject. Empty without either.
+  [[nodiscard]] std::string_view credential_of(const Head& request, const Sender& sender) const;
   /// Whether the application says by this answer that it did not carry the request out.
   [[nodiscard]] bool declines(const Head& answer) const;
 

@@ -55,6 +55,7 @@ void Exchange::count() {
   const int status = reply_.status();
   if (refusal_ && status != 502 && status != 504)
     return counts.add(from_bot_ ? Served::bot : Served::refused);
+  if (status / 100 == 4 && ticket_) ticket_->report_rejected();
   if (status == 0) return counts.add(Served::failed, Clock::now() - request_.began());
   counts.add(status < 500 ? Served::answered : Served::failed, reply_.began() - request_.began());
 }
@@ -149,7 +150,11 @@ void Exchange::ask(Duration waited, bool found_no_application) {
               .refused_by = refused_by_,
               .waited = waited,
               .behind_since = context_.poller.behind_since(),
-              .passage = history_.passage};
+              .passage = history_.passage,
+              .head = &request_.head(),
+              .body_bytes = request_.start_of_body().size(),
+              .credential = service_->keys.credential_of(request_.head(), sender_),
+              .fingerprint = request_.stream().fingerprint()};
   keyed_ = service_->keys.has_key(request_.head());
   if (keyed_) {
     query.keyed = service_->keys.describe(request_.head(), sender_, request_.start_digest());

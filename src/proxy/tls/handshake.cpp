@@ -71,7 +71,10 @@ Handshake::Handshake(TlsSession session) : session_(std::move(session)) {
   // Finished in TLS 1.2, and tickets in TLS 1.3, go under the traffic keys. No nonce may be used twice, so
   // their records are counted.
   SSL_set_msg_callback(
-      session_.get(), [](int is_sent, int, int kind, const void* bytes, size_t, SSL* from, void*) {
+      session_.get(), [](int is_sent, int, int kind, const void* bytes, size_t size, SSL* from, void*) {
+        // The first message that a server sees is the client's first hello.
+        if (kind == SSL3_RT_HANDSHAKE && SSL_is_server(from) == 1 && owner(from)->fingerprint_.text().empty())
+          owner(from)->fingerprint_ = Ja4({static_cast<const char*>(bytes), size});
         if (kind != SSL3_RT_HEADER) return;
         std::uint64_t& count = is_sent != 0 ? owner(from)->secrets_.sent : owner(from)->secrets_.received;
         count = *static_cast<const std::uint8_t*>(bytes) == SSL3_RT_CHANGE_CIPHER_SPEC ? 0 : count + 1;

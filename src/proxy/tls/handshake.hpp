@@ -5,6 +5,7 @@
 #include <openssl/bio.h>
 
 #include "proxy/tls/context.hpp"
+#include "proxy/tls/ja4.hpp"
 #include "proxy/tls/records.hpp"
 
 namespace seawall::proxy {
@@ -29,6 +30,7 @@ class Handshake {
   [[nodiscard]] std::unique_ptr<CertifiedClient> client() const;
   /// Empty if the client named none.
   [[nodiscard]] const std::string& server_name() const { return server_name_; }
+  [[nodiscard]] const Ja4& fingerprint() const { return fingerprint_; }
 
  private:
   static const BIO_METHOD* bio_method();
@@ -39,6 +41,7 @@ class Handshake {
   std::string_view* input_ = nullptr;  // while it advances
   std::string* output_ = nullptr;
   std::string server_name_;
+  Ja4 fingerprint_;
   int secrets_seen_ = 0;
   Records::Terms terms_;
   Records::Secrets secrets_;

@@ -31,6 +31,7 @@ Io TlsLayer::shake_hands(std::string& data) {
       records_.emplace(handshake_->terms(), handshake_->secrets());
       client_ = handshake_->client();
       server_name_ = handshake_->server_name();
+      fingerprint_ = handshake_->fingerprint();
       handshake_.reset();
       open_records(bytes, data);
       if (!records_->terms().is_server || !records_->terms().is_tls13) break;

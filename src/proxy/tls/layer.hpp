@@ -23,6 +23,7 @@ class TlsLayer {
   /// Null unless the client has shown a certificate.
   [[nodiscard]] const CertifiedClient* client() const { return client_.get(); }
   [[nodiscard]] const std::string& server_name() const { return server_name_; }
+  [[nodiscard]] std::string_view fingerprint() const { return fingerprint_.text(); }
   [[nodiscard]] bool has_closing_alert() const {
     return records_ && records_->reading() == Records::Reading::closed;
   }
@@ -36,6 +37,7 @@ class TlsLayer {
   std::optional<Records> records_;
   std::unique_ptr<CertifiedClient> client_;
   std::string server_name_;
+  Ja4 fingerprint_;
   std::string partial_record_;  // at first, what had been received already
   std::string unsent_;
   size_t unsent_data_ = 0;  // how much of what send() will be offered again is already sealed

@@ -7,6 +7,7 @@
 
 #include "base/address.hpp"
 #include "detour/detour.pb.h"
+#include "proxy/http/message.hpp"
 #include "proxy/io/task.hpp"
 #include "proxy/keys/keyed.hpp"
 #include "proxy/outcomes.hpp"
@@ -30,6 +31,12 @@ struct Query {
   Instant behind_since;                            ///< When the shard saw the oldest work that it has.
   const detour::wire::Passage* passage = nullptr;  ///< Of a guest.
   std::optional<Keyed> keyed;
+
+  // For its traits. They last only while it is being asked about.
+  const Head* head = nullptr;  ///< As the application will get it. Null for a passthrough.
+  size_t body_bytes = 0;       ///< That have been read.
+  std::string_view credential;
+  std::string_view fingerprint;  ///< See Ja4.
 };
 
 struct Verdict {
@@ -101,6 +108,8 @@ class Ticket {
   virtual std::function<void(bool is_settled)> report_watched() = 0;
   /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
   virtual void report_answered(int status, std::optional<std::string> stored) = 0;
+  /// Its client has had a 4xx status from an application, here or on a detour.
+  virtual void report_rejected() {}
 
  protected:
   /// Must lead to one call of decide(), now or later.

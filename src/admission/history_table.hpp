@@ -1,0 +1,189 @@
+// A table of fixed size in which each entry's recent use can be compared with its history. The supervisor
+// writes it, and shards only read it. They take no lock: a torn entry misjudges one request.
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/random.hpp"
+#include "base/time.hpp"
+
+namespace seawall::admission {
+
+/// Use counts as recent for about this long.
+constexpr double kRecentS = 4;
+/// The recent use that is free to anyone.
+constexpr double kFree = 6;
+/// Use may exceed its history by this factor, and by what chance explains.
+constexpr double kGrowth = 1.25;
+
+/// How far a recent count is beyond what a usual one allows.
+inline double beyond(double recent, double usual) {
+  return recent - kGrowth * usual - 2 * std::sqrt(usual);
+}
+
+/// What became of some requests.
+struct Activity {
+  float asked = 0;
+  float served = 0;
+  float refused = 0;   ///< By a gateway, for lack of room.
+  float rejected = 0;  ///< By the application, with a 4xx status.
+  float excused = 0;   ///< Refused though they were light. Each invites a retry, which must not count.
+
+  Activity& operator+=(const Activity& more) {
+    asked += more.asked;
+    served += more.served;
+    refused += more.refused;
+    rejected += more.rejected;
+    excused += more.excused;
+    return *this;
+  }
+  void fade(float kept) {
+    *this = {asked * kept, served * kept, refused * kept, rejected * kept, excused * kept};
+  }
+
+  [[nodiscard]] bool is_mostly_rejected() const { return 2 * rejected > served; }
+};
+
+/// What every entry has.
+struct HistoryEntry {
+  /// The most that are excused, for each usual request.
+  static constexpr double kRetries = 3;
+
+  std::uint64_t id = 0;
+  Instant updated;
+  double history_at_s = 0;  ///< By the clock of count_time().
+  Activity recent;
+  float history = 0;
+
+  /// `credit` is the share of its answered requests that add to the history. A few declined cards are part of
+  /// any business, but what the application mostly rejects earns nothing.
+  void add(const Activity& activity, double credit) {
+    recent += activity;
+    const float earned = activity.served - (recent.is_mostly_rejected() ? activity.rejected : 0);
+    history = std::max(0.0F, history + static_cast<float>(credit) * earned);
+  }
+  [[nodiscard]] double demand(double usual) const {
+    return recent.asked - std::min<double>(recent.excused, kRetries * usual);
+  }
+};
+
+/// An entry's history, in requests a second.
+struct UsualRate {
+  std::uint64_t id = 0;
+  float per_s = 0;
+};
+
+/// `Entry` extends HistoryEntry with `kHistoryS`, fade() for its own counts, and notability().
+template <class Entry>
+class HistoryTable {
+ public:
+  static size_t bytes_for(size_t capacity) {
+    return sizeof(Header) + std::bit_ceil(std::max(capacity, kWays)) * sizeof(Entry);
+  }
+  /// A view of memory that may be shared. Zeroed memory is an empty table.
+  explicit HistoryTable(std::span<std::uint8_t> memory)
+      : header_(reinterpret_cast<Header*>(memory.data())),
+        entries_(reinterpret_cast<Entry*>(header_ + 1), (memory.size() - sizeof(Header)) / sizeof(Entry)) {}
+  /// Call it before any other use. It keeps outsiders from choosing whose entries they push out.
+  void set_seed(std::uint64_t seed) { header_->seed = seed; }
+
+  /// History is earned, and fades, only in time with room for everyone.
+  void count_time(Duration elapsed, bool had_room) {
+    header_->is_full = !had_room;
+    if (!had_room) return;
+    header_->roomy_s += to_seconds(elapsed);
+    header_->age_s =
+        std::lerp(Entry::kHistoryS, header_->age_s, std::exp(-to_seconds(elapsed) / Entry::kHistoryS));
+  }
+  /// The seconds that history covers so far.
+  [[nodiscard]] double age_s() const { return header_->age_s; }
+  /// A younger history does not show what is usual.
+  [[nodiscard]] bool is_settled() const { return age_s() > 4 * kRecentS; }
+
+  /// The `most` busiest of those that have earned at least `least` requests a second, the busiest first.
+  [[nodiscard]] std::vector<UsualRate> usual_rates(double least, size_t most, Instant now) const {
+    const double span = span_s();
+    std::vector<UsualRate> rates;
+    for (Entry entry : entries_) {
+      if (entry.history == 0 || entry.history < least * span) continue;
+      fade(entry, now);
+      if (entry.history >= least * span)
+        rates.push_back({entry.id, static_cast<float>(entry.history / span)});
+    }
+    std::ranges::sort(rates, std::greater(), &UsualRate::per_s);
+    rates.resize(std::min(rates.size(), most));
+    return rates;
+  }
+  void restore(UsualRate rate, Instant now) { place(rate.id, now).history = rate.per_s * span_s(); }
+  /// Takes on the greater age of another table, whose rates are about to be restored.
+  void inherit_age(double age_s) { header_->age_s = std::min(age_s, Entry::kHistoryS); }
+
+ protected:
+  struct Header {
+    std::uint64_t seed;
+    double roomy_s;
+    double age_s;
+    bool is_full;
+    bool under_attack;
+  };
+
+  /// A young table takes its whole life for the history, so that its first clients are no newcomers for long.
+  [[nodiscard]] double span_s() const { return std::max(2 * kRecentS, age_s()); }
+  /// The recent count that this history leads one to expect.
+  [[nodiscard]] double usual(double history) const { return history * kRecentS / span_s(); }
+
+  [[nodiscard]] const Entry* find(std::uint64_t id) const {
+    const auto set = set_of(id);
+    const auto found = std::ranges::find(set, id, &Entry::id);
+    return found == set.end() ? nullptr : &*found;
+  }
+  /// A copy as it stands at `now`.
+  [[nodiscard]] Entry read(std::uint64_t id, Instant now) const {
+    const Entry* found = find(id);
+    if (found == nullptr) return {};
+    Entry entry = *found;
+    fade(entry, now);
+    return entry;
+  }
+  /// As it stands at `now`. A new one takes the place of the least notable of its set.
+  Entry& place(std::uint64_t id, Instant now) {
+    const auto set = set_of(id);
+    if (const auto found = std::ranges::find(set, id, &Entry::id); found != set.end()) {
+      fade(*found, now);
+      return *found;
+    }
+    for (Entry& entry : set) fade(entry, now);
+    Entry& least =
+        *std::ranges::min_element(set, {}, [now](const Entry& each) { return each.notability(now); });
+    return least = Entry{{.id = id, .updated = now, .history_at_s = header_->roomy_s}};
+  }
+
+  Header* header_;
+
+ private:
+  static constexpr size_t kWays = 4;
+
+  [[nodiscard]] std::span<Entry> set_of(std::uint64_t id) const {
+    return entries_.subspan(Random(id ^ header_->seed).below(entries_.size() / kWays) * kWays, kWays);
+  }
+  void fade(Entry& entry, Instant now) const {
+    now = std::max(now, entry.updated);  // a shard may have read its clock first
+    const auto age_s = static_cast<float>(to_seconds(now - std::exchange(entry.updated, now)));
+    const double roomy_s = header_->roomy_s;
+    const float recent = std::exp(-age_s / static_cast<float>(kRecentS));
+    const float past = std::exp(
+        static_cast<float>((std::exchange(entry.history_at_s, roomy_s) - roomy_s) / Entry::kHistoryS));
+    entry.recent.fade(recent);
+    entry.history *= past;
+    entry.fade(age_s, recent, past);
+  }
+
+  std::span<Entry> entries_;
+};
+
+}  // namespace seawall::admission

@@ -1,0 +1,37 @@
+// Reads a request's traits: as digests, for every request, and as text, for the few that are shown.
+#pragma once
+
+#include "admission/traits.hpp"
+#include "ledger/keyring.hpp"
+#include "proxy/worker/ticket.hpp"
+
+namespace seawall::gateway {
+
+/// All gateways have the same. Without it, a digest gives no way to test a guess at a credential.
+class TraitKey {
+ public:
+  TraitKey() = default;
+  explicit TraitKey(const ledger::Keyring::Secret& secret);
+
+  [[nodiscard]] std::uint64_t digest(std::string_view text) const;
+
+ private:
+  std::array<std::uint8_t, 16> key_{};
+};
+
+/// A view of its two arguments.
+class RequestTraits final : public admission::TraitTexts {
+ public:
+  RequestTraits(const TraitKey& key, const proxy::Query& query) : key_(key), query_(query) {}
+
+  /// It allocates nothing.
+  [[nodiscard]] admission::Traits digests() const;
+  /// A credential's is its digest, in hex. Empty for a trait that the request lacks, or that admission sets.
+  [[nodiscard]] std::string text_of(admission::Trait trait) const override;
+
+ private:
+  const TraitKey& key_;
+  const proxy::Query& query_;
+};
+
+}  // namespace seawall::gateway
