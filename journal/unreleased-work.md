@@ -1,5 +1,7 @@
 # Work that was set aside
 
+**Superseded:** that work [has been merged](merging-the-two-lines.md).
+
 Commit 69bbb6f holds gateway shards, passthrough, several machines a site and Flowspec, squashed into one commit. CI had refused that work for
 [a flaky test](bug-stopped-test-server-loses-its-port.md). It is features and speed, so the next commit returns the tree to 68f4c9e, and it does not ship.
 
