@@ -79,3 +79,6 @@ For the second, calling a site a dead end until every thread had a router would 
 | A client that has yet to check its `connect` was sent no ICMP error, and now may be | Left. A probe follows and clears it, and the test looks for the error 200 times in place of once |
 | A node on a site's host may send by an uplink that has a route to another node | Kept. That provider sees its address anyway. A new test shows that nothing leaves before that route, or after it |
 | The lab's judges, and system tests side by side | As strict as before |
+
+`Detours.OneServiceLeavesAndAnotherStays` failed 2 of 32 runs. When one host's shard got 20 of its payments, that shard asked for a [trial](trial-of-unread-bodies.md), whose two requests the test
+counted as guests. It now leaves them out, and passed 96 of 96, seven of them with a trial.

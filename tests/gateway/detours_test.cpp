@@ -45,6 +45,8 @@ class Detours : public Origins {
   std::vector<Answer> guests() {
     std::vector<Answer> all = elsewhere[0].receipts();
     std::ranges::move(elsewhere[1].receipts(), std::back_inserter(all));
+    // A shard that has passed on 20 bodies has the application tried for reuse.
+    std::erase_if(all, [](const Answer& request) { return request.head.method == "OPTIONS"; });
     return all;
   }
 
