@@ -30,7 +30,9 @@ Task<bool> HttpsClient::receive(std::string& data, Instant deadline) {
 }
 
 Task<bool> HttpsClient::connect(Instant deadline) {
-  if (co_await tcp_.handshake(deadline) != Io::done || !co_await flush()) co_return false;
+  if (co_await tcp_.handshake(deadline) != Io::done) co_return false;
+  was_let_in_ = true;
+  if (!co_await flush()) co_return false;
   for (std::string data; !tls_.is_open();) {
     if (!co_await receive(data, deadline)) co_return false;
   }

@@ -14,6 +14,7 @@ class HttpsClient {
 
   /// The handshake's last message leaves with the first request.
   proxy::Task<bool> connect(Instant deadline);
+  [[nodiscard]] bool was_let_in() const { return was_let_in_; }
   /// False if the connection ended before the answer did.
   proxy::Task<bool> ask(std::string_view request, proxy::Parser& answer);
 
@@ -24,6 +25,7 @@ class HttpsClient {
   proxy::Stream tcp_;
   std::string unsent_;
   lab::traffic::tls::Client tls_;
+  bool was_let_in_ = false;
 };
 
 }  // namespace seawall::bench

@@ -16,8 +16,11 @@ struct Tally {
   double seconds = 0;
   double wait_p50_ms = 0;  ///< Of the requests that were sent. Like the next, 5 s at most.
   double wait_p99_ms = 0;
-  size_t connections = 0;     ///< Open at the end.
-  std::uint64_t offered = 0;  ///< Fewer than were due, if the clients were short of CPU.
+  size_t connections = 0;      ///< Open at the end.
+  std::uint64_t offered = 0;   ///< Fewer than were due, if the clients were short of CPU.
+  std::uint64_t shut_out = 0;  ///< Those of the refused that got no connection.
+  std::uint64_t reset = 0;     ///< Those of these whose SYN had been answered.
+  std::uint64_t opened = 0;    ///< Connections.
 
   [[nodiscard]] double rate() const { return static_cast<double>(right) / seconds; }
 };

@@ -28,7 +28,7 @@ constexpr Duration kBucket = 50us;
 constexpr size_t kBuckets = 100'000;
 
 struct Clients::Board {
-  std::atomic<std::uint64_t> connected, open, offered, right, refused, broken, wrong;
+  std::atomic<std::uint64_t> connected, open, offered, right, refused, shut_out, reset, opened, broken, wrong;
   std::atomic<bool> asking;
   std::atomic<double> rate;
   std::array<std::atomic<std::uint32_t>, kBuckets> waits;
@@ -94,7 +94,8 @@ class Crowd {
     while (!board_.asking) {
       for (; clients_.size() < count && connecting_ < kConnectingAtOnce; ++connecting_) {
         Client& client = clients_.emplace_back();
-        client.task = live(client, (clients_.size() - 1) * demand_.processes + index_);
+        client.task =
+            live(client, demand_.earlier_clients + (clients_.size() - 1) * demand_.processes + index_);
         client.task.start();
       }
       take_turn(20ms);
@@ -153,8 +154,12 @@ class Crowd {
 
   Task<bool> connect_once(Client& client, size_t number, std::optional<HttpsClient>& stream) {
     stream.emplace(poller_, client.fiber, dial(number), tls_);
-    if (!co_await stream->connect(Clock::now() + 5s)) stream.reset();
+    if (!co_await stream->connect(Clock::now() + 5s)) {
+      board_.reset += stream->was_let_in();
+      stream.reset();
+    }
     board_.open += stream.has_value();
+    board_.opened += stream.has_value();
     co_return stream.has_value();
   }
 
@@ -163,7 +168,8 @@ class Crowd {
   Task<> live(Client& client, size_t number) {
     std::optional<HttpsClient> stream;
     // A gateway drops connections that are never used.
-    while (!co_await connect_once(client, number, stream) || !co_await ask(stream, false)) {
+    while (demand_.earlier_clients == 0 &&
+           (!co_await connect_once(client, number, stream) || !co_await ask(stream, false))) {
       close(stream);
       co_await client.fiber.wait(Clock::now());
     }
@@ -177,7 +183,7 @@ class Crowd {
       if (stream || co_await connect_once(client, number, stream)) {
         co_await ask(stream, demand_.keyed);
       } else {
-        board_.refused += demand_.rate > 0 ? 1 + std::exchange(client.owed, 0) : 1;
+        board_.shut_out += demand_.rate > 0 ? 1 + std::exchange(client.owed, 0) : 1;
       }
     }
   }
@@ -313,11 +319,16 @@ void Clients::pause() const {
 
 Tally Clients::measure(Duration length) {
   for (auto& count : board_->waits) count = 0;
-  board_->offered = board_->right = board_->refused = board_->broken = 0;
+  board_->offered = board_->right = board_->refused = board_->shut_out = board_->reset = board_->opened =
+      board_->broken = 0;
   const Instant began = Clock::now();
   std::this_thread::sleep_for(length);
   Tally tally{board_->right, board_->refused, board_->broken, board_->wrong,
               to_seconds(Clock::now() - began)};
+  tally.opened = board_->opened;
+  tally.reset = board_->reset;
+  tally.shut_out = board_->shut_out;
+  tally.refused += tally.shut_out;
   tally.connections = open();
   tally.offered = board_->offered;
   // A client that is refused at the SYN has no wait, so there are fewer of these than outcomes.

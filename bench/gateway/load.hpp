@@ -49,6 +49,8 @@ struct Demand {
   int requests_per_connection = 0;  ///< On average, before a full handshake replaces it. At 0, it stays.
   size_t request_bytes = 400;
   size_t answer_bytes = 600;
+  /// Above 0, these join that many others: they take the next addresses, and connect only when they ask.
+  size_t earlier_clients = 0;
 };
 
 class Clients {

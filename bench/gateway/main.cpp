@@ -17,7 +17,8 @@ int main(int argc, char** argv) {
   app.add_option("--only", only, "Some of the parts, with commas between")
       ->delimiter(',')
       ->check(CLI::IsMember({"small", "large", "cost", "latency", "overload", "mission", "scaling", "origin",
-                             "idle", "connect"}));
+                             "idle", "connect", "slow-site", "slow-shard", "slow-supervisor", "slow-voter",
+                             "storm"}));
   app.add_option("--program", options.program, "The seawall to measure")->check(CLI::ExistingFile);
   app.add_option("--seconds", seconds,
                  "The length of a spell; a step settles for one and is measured for three")
@@ -53,6 +54,7 @@ int main(int argc, char** argv) {
       if (wants(part)) at_limit.insert(part);
     }
     if (!at_limit.empty()) bench::compare_at_limit(figures, options, at_limit);
+    bench::run_short_of_cpu(figures, options, wants);
     if (wants("mission")) bench::compare_other_peers(figures, options);
     if (wants("scaling")) bench::compare_scaling(figures, options);
     if (wants("origin")) bench::compare_one_origin(figures, options);

@@ -24,10 +24,11 @@ Measured measure(const std::string& name, const Testbed& testbed, Clients& clien
     measured.cpu_us[kind] = (seconds - before[kind]) / std::max<std::uint64_t>(tally.right, 1) * 1e6;
     parts += fmt::format(", {} {:.1f}", kind, measured.cpu_us[kind]);
   }
-  fmt::print(
-      stderr,
-      "{}: {:.0f} answered/s, {} refused, {} broken, wait p50 {:.2f} p99 {:.2f} ms; µs of CPU each{}\n", name,
-      tally.rate(), tally.refused, tally.broken, tally.wait_p50_ms, tally.wait_p99_ms, parts);
+  fmt::print(stderr,
+             "{}: {:.0f} answered/s, {} handshakes, {} refused ({} at the SYN, {} reset), {} broken, wait "
+             "p50 {:.2f} p99 {:.2f} ms; µs of CPU each{}\n",
+             name, tally.rate(), tally.opened, tally.refused, tally.shut_out - tally.reset, tally.reset,
+             tally.broken, tally.wait_p50_ms, tally.wait_p99_ms, parts);
   return measured;
 }
 

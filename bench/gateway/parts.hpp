@@ -40,6 +40,9 @@ void compare_other_peers(Figures& figures, const Options& options);
 void compare_scaling(Figures& figures, const Options& options);
 /// The mission's busiest origin for minutes on end, or the part of it that fits the machine.
 void compare_one_origin(Figures& figures, const Options& options);
+/// Twice the peak while one role is short of CPU, and a reconnect storm.
+void run_short_of_cpu(Figures& figures, const Options& options,
+                      const std::function<bool(const char* part)>& wants);
 void compare_idle_connections(Figures& figures, const Options& options);
 void compare_new_connections(Figures& figures, const Options& options);
 

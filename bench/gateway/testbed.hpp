@@ -49,6 +49,7 @@ class Testbed {
 
   /// User and system time so far, by kind of process: "site", "gateway", "worker", "voter" and so on.
   [[nodiscard]] std::map<std::string, double> cpu_seconds() const;
+  [[nodiscard]] std::multimap<std::string, pid_t> pids() const;
   static bool is_at_origin(const std::string& kind) { return kind != "site" && kind != "controller"; }
   /// What the serving gateways or the peer hold: their own memory, and the kernel's for their sockets.
   struct Memory {
@@ -70,7 +71,6 @@ class Testbed {
   void configure_wireguard(const NetworkNamespace& network, const std::string& name,
                            const std::string& peers);
   [[nodiscard]] std::string describe(Mesh mesh) const;
-  [[nodiscard]] std::multimap<std::string, pid_t> pids() const;
 
   Size size_;
   TempDirectory folder_;
