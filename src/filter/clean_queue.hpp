@@ -28,9 +28,11 @@ class CleanQueue {
 
   /// See Strain::tick().
   std::uint32_t tick(Instant now);
+  [[nodiscard]] Strain strain() const;
   [[nodiscard]] std::uint64_t stale_packets() const { return stale_packets_; }
 
  private:
+  [[nodiscard]] bool is_too_late(ByteView ip, Duration waited) const;
   void deliver(const Record& record, ByteView frame);
 
   const Tables& tables_;
@@ -38,9 +40,12 @@ class CleanQueue {
   Ring ring_;
   const Dataplane::PacketHandler* handler_ = nullptr;
   size_t packets_read_ = 0;
+  size_t packets_delivered_ = 0;
   Duration shortest_wait_{};
+  Duration total_wait_{};
+  bool is_short_of_cpu_ = false;
   std::atomic<std::uint64_t> stale_packets_ = 0;
-  std::mutex strain_mutex_;
+  mutable std::mutex strain_mutex_;
   Strain strain_;
 };
 

@@ -156,7 +156,7 @@ void Dataplane::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys>
 void Dataplane::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share,
                           std::span<const Door> for_regulars) {
   const std::scoped_lock lock(parts_->flows_mutex);
-  parts_->tables.set_doors(service, doors, refused_share, for_regulars);
+  parts_->tables.set_doors(service, doors, refused_share, for_regulars, ration().value_or(1));
 }
 
 void Dataplane::set_regulars(std::span<const Prefix> regulars) {
@@ -176,6 +176,15 @@ std::unique_ptr<ReadWatch> Dataplane::on_packet(size_t queue, Loop& loop, Packet
   return std::make_unique<ReadWatch>(
       loop, parts_->filter.clean_ring(queue),
       [&source = parts_->queues[queue], handler = std::move(handler)] { source.read(handler); });
+}
+
+std::optional<double> Dataplane::ration() const {
+  std::optional<double> least;
+  for (const CleanQueue& queue : parts_->queues) {
+    if (const Strain strain = queue.strain(); strain.is_short_of_cpu())
+      least = std::min(least.value_or(1), strain.opening());
+  }
+  return least;
 }
 
 std::vector<LinkCounters> Dataplane::counters() const {

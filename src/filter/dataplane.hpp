@@ -116,6 +116,9 @@ class Dataplane {
   /// arrival. Packets that waited through a pause, or until the gate had closed, are dropped instead.
   [[nodiscard]] std::unique_ptr<ReadWatch> on_packet(size_t queue, Loop& loop, PacketHandler handler);
 
+  /// While the site is short of CPU, the share of SYNs that it has time for. set_doors() applies it.
+  [[nodiscard]] std::optional<double> ration() const;
+
   /// By LinkIndex, so there is one more than there are neighbours.
   [[nodiscard]] std::vector<LinkCounters> counters() const;
 

@@ -20,6 +20,8 @@ class SiteEnd {
   }
   /// Has the gateways reply through this process, and not through another of the same site.
   void ask_for_replies() { logic_.ask_for_replies(); }
+  /// Call a few times a second while the site is short of CPU.
+  void tell_of_shortage() { logic_.tell_of_shortage(); }
   /// See Roster::prefer().
   void prefer_gateways(std::set<NodeId> gateways) { logic_.prefer_gateways(std::move(gateways)); }
   [[nodiscard]] bool caught_up() const { return logic_.caught_up(); }

@@ -33,6 +33,7 @@ struct Frame {
     unrecorded,  ///< To a gateway: a handshake that the site has no room for, which it must refuse.
     rivalled,  ///< To a gateway, before the segment itself: its headers, since its ports have another claim.
     dead_end,  ///< To a gateway, with no packet, twice a second: a reply for this link may not get out.
+    short_of_cpu,  ///< To a gateway, with no packet, while it lasts: spare the sender probes and nudges.
   };
   static constexpr std::uint8_t kIpv4 = 4;  ///< The only family so far.
   static constexpr size_t kHeaderBytes = 2;
@@ -46,7 +47,7 @@ static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 inline std::optional<Frame> parse_frame(ByteView payload) {
   if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kIpv4) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0] & 15);
-  if (kind > Frame::Kind::dead_end) return std::nullopt;
+  if (kind > Frame::Kind::short_of_cpu) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 

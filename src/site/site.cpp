@@ -128,9 +128,17 @@ class Site {
     }
   }
 
+  void tell_of_shortage() {
+    const bool is_short = carrier_.dataplane().ration().has_value();
+    if (is_short) carrier_.tunnels().tell_of_shortage();
+    if (std::exchange(is_short_of_cpu_, is_short) != is_short)
+      spdlog::info(is_short ? "short of CPU: refusing some SYNs" : "no longer short of CPU");
+  }
+
   void tick(Instant now) {
     apply_gate(now);
     make_room_for_rules();
+    tell_of_shortage();
     if (baton_) forwarded_by_understudy_ = baton_->other_forwarded();
     const std::uint64_t forwarded = carrier_.tunnels().forwarded_packets() + forwarded_by_understudy_;
     const bool had_clients = std::exchange(forwarded_, forwarded) != forwarded;
@@ -278,6 +286,7 @@ class Site {
   Timer stop_{node_.loop(), [this](Instant) { node_.stop(); }};
   Timer dismissal_{node_.loop(), [this](Instant) { dismiss_understudy(); }};
   bool holding_ = false;
+  bool is_short_of_cpu_ = false;
   bool is_successor_ = false;
   bool is_making_way_ = false;
   std::string handover_error_;

@@ -1,6 +1,10 @@
-"""A gateway that is offered more than it can do."""
+"""A gateway or a site that is offered more than it can do."""
 import contextlib
+import signal
 import ssl
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 from rig.client import tls_context
 from rig.mesh import Mesh, Service
@@ -40,3 +44,31 @@ def test_a_crowd_of_handshakes_is_refused_in_part_while_open_connections_are_ser
     assert 0 < greeted < 1500
     assert answer.status == 200
     assert until(lambda: all(mesh.ask().status == 200 for _ in range(20)), 60)
+
+
+def test_a_site_short_of_cpu_refuses_syns_and_keeps_its_open_connections():
+    mesh, answers, is_over = Mesh(cap=5000).up(), [], threading.Event()
+    clients = [mesh.client() for _ in range(60)]
+    require(all(client.ask().status == 200 for client in clients), "a client was not served")
+
+    def keep_asking(client):
+        while not is_over.wait(0.05):
+            answers.append(client.ask(timeout=60))
+
+    def starve():
+        while not is_over.wait(0.02):
+            mesh.processes["s1"].send_signal(signal.SIGSTOP)
+            time.sleep(0.3)
+            mesh.processes["s1"].send_signal(signal.SIGCONT)
+
+    with ThreadPoolExecutor(len(clients) + 1) as pool:
+        work = [pool.submit(starve), *(pool.submit(keep_asking, client) for client in clients)]
+        try:
+            assert until(lambda: mesh.ask(timeout=1).failure == "refused", 30)
+            assert until(lambda: mesh.metrics("s1")["filter_cpu_refused_share"] > 0, 30)
+        finally:
+            is_over.set()
+    for done in work:
+        done.result()
+    assert {answer.label for answer in answers} == {"200"}
+    assert until(lambda: all(mesh.ask().status == 200 for _ in range(20)), 10)

@@ -248,6 +248,26 @@ TEST_P(Stalls, AreNotProbedForWhileTheGatewayIsBehindWithItsPackets) {
   }
 }
 
+TEST_P(Stalls, DrawNoProbesOrNudgesWhileTheirSiteIsShortOfCpu) {
+  const Call answered = call();
+  route = [](const auto&) { return std::nullopt; };
+  const auto packets = [this] { return counts().probes + counts().nudges; };
+  const std::uint64_t before = packets();
+  say(answered.server.socket, "answer");
+  ASSERT_TRUE(in_real_time([&] {
+    sites[0]->logic.tell_of_shortage();
+    return std::ranges::count(to_clients, 6, [](ByteView ip) { return segment_of(ip).payload.size(); }) > 1;
+  }));
+  for (int i = 0; i < 30; ++i) {
+    sites[0]->logic.tell_of_shortage();
+    advance(200ms);
+  }
+  EXPECT_EQ(packets(), before);
+
+  advance(4s);
+  EXPECT_GT(packets(), before);
+}
+
 TEST_P(Stalls, AreGivenUpWhenTheClientHasVanished) {
   const Call made = call();
   kill_site(0);

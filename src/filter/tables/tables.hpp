@@ -45,7 +45,7 @@ class Tables {
   void set_keys(GatewaySlot gateway, const CookieKeys& keys);
   void set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs);
   void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share,
-                 std::span<const Door> for_regulars = {});
+                 std::span<const Door> for_regulars = {}, double opening = 1);
   void set_regulars(std::span<const Prefix> regulars);
   void fall_silent(const Endpoint& service);
 

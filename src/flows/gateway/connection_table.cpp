@@ -59,8 +59,9 @@ ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& con
       stalls_(mesh, flows_, router_, std::bind_front(&HybridTcp::nudge, &tcp_)) {}
 
 void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant now) {
-  // It does not show that its sender carries the traffic.
+  // Neither shows that its sender carries the traffic.
   if (frame.kind == Frame::Kind::dead_end) return router_.note_dead_end(sender, frame.link, now);
+  if (frame.kind == Frame::Kind::short_of_cpu) return router_.note_shortage(sender, now);
   const NodeId site = router_.note_sender(sender);
   if (frame.kind == Frame::Kind::summons) return;
   if (frame.kind == Frame::Kind::rivalled) return handle_rivalled(frame.ip, now);

@@ -6,7 +6,7 @@ namespace {
 /// Above the noise in the mesh's measure of a backhaul that loses one packet in a hundred.
 constexpr double kTolerableLoss = 0.1;
 /// Outlasts a few lost reports.
-constexpr Duration kDeadEndLife = 2s;
+constexpr Duration kReportLife = 2s;
 
 }  // namespace
 
@@ -26,7 +26,9 @@ void ReplyRouter::note_dead_end(mesh::NodeId sender, Link link, Instant now) {
 
 void ReplyRouter::reconsider(Instant now) {
   stand_ins_.clear();
-  absl::erase_if(dead_ends_, [now](const auto& entry) { return now - entry.second > kDeadEndLife; });
+  const auto has_lapsed = [now](const auto& entry) { return now - entry.second > kReportLife; };
+  absl::erase_if(dead_ends_, has_lapsed);
+  absl::erase_if(shortages_, has_lapsed);
 }
 
 mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {

@@ -33,6 +33,8 @@ class ReplyRouter {
   void disown(WayIn way, ByteView ip) { send_to_site(Frame::Kind::disowned, way, ip); }
   [[nodiscard]] bool reaches(mesh::NodeId site) const { return is_reachable(mesh_, carrier_of(site)); }
   void note_dead_end(mesh::NodeId sender, Link link, Instant now);
+  void note_shortage(mesh::NodeId sender, Instant now) { shortages_[mesh::principal_of(sender)] = now; }
+  [[nodiscard]] bool is_short_of_cpu(mesh::NodeId site) const { return shortages_.contains(site); }
   /// Call a few times a second.
   void reconsider(Instant now);
 
@@ -47,7 +49,8 @@ class ReplyRouter {
   const config::MeshConfig& config_;
   absl::flat_hash_map<WayIn, mesh::NodeId> stand_ins_;
   absl::flat_hash_set<mesh::NodeId> understudied_;
-  absl::flat_hash_map<WayIn, Instant> dead_ends_;  // When each was last reported.
+  absl::flat_hash_map<WayIn, Instant> dead_ends_;         // When each was last reported.
+  absl::flat_hash_map<mesh::NodeId, Instant> shortages_;  // Likewise.
 };
 
 }  // namespace seawall::flows

@@ -140,7 +140,7 @@ void StallWatch::look_at_sites() {
     reachable_.insert(site.id);
     if (site.loss > LinkLosses::kTroubledLoss) {
       common_losses_.note_lossy_backhaul(site.id);
-    } else {
+    } else if (!router_.is_short_of_cpu(site.id)) {
       sound_sites_.push_back(site.id);
     }
   }
@@ -167,7 +167,8 @@ void StallWatch::sweep(Instant now) {
     const bool needs_check = !state.is_doubted && !needs_nudges &&
                              now - state.last_probed >= kProbePeriodOnALossyLink &&
                              losses_.is_full(state.way);
-    if (everyone || is_its_turn || needs_check || suspects_.contains(state.way.site)) {
+    const bool is_routine = (is_its_turn || needs_check) && !router_.is_short_of_cpu(state.way.site);
+    if (everyone || is_routine || suspects_.contains(state.way.site)) {
       doubt(flow, state, now);
     } else if (needs_nudges) {
       enqueue(flow, state, now);
@@ -185,6 +186,10 @@ void StallWatch::visit_doubted(Instant now, Duration elapsed) {
     if (state == nullptr) continue;
     state->is_doubted = false;
     if (state->is_stalled || state->tracker.has_ended()) continue;
+    if (router_.is_short_of_cpu(state->way.site) && state->rival == FlowState::Rival::none) {
+      enqueue(next.flow, *state, now);
+      continue;
+    }
     count_lost_probe(*state, now);
     const bool cut_off = is_cut_off(*state, now);
     if (cut_off) nudge(next.flow, *state, any_way_out(*state), 1);
@@ -212,7 +217,7 @@ std::vector<packet::Flow> StallWatch::visit_stalled(Instant now, bool may_help) 
     if (state == nullptr) continue;
     const Stall::Verdict verdict = judge(visit, *state, now);
     if (verdict == Stall::Verdict::waiting) {
-      if (may_help) help(visit, *state, now);
+      if (may_help && !router_.is_short_of_cpu(state->way.site)) help(visit, *state, now);
       visit.due = std::max(visit.due + kVisitPeriod, now + kVisitPeriod / 2);
       visits_.push_back(visit);
       continue;
@@ -262,7 +267,9 @@ void StallWatch::help(const Visit& visit, FlowState& state, Instant now) {
     probe(visit.flow, state, now);
 }
 
+// A site that is short of CPU looks like a full link, but each nudge would add two packets to its work.
 void StallWatch::note_loss(FlowState& state) {
+  if (router_.is_short_of_cpu(state.way.site)) return;
   losses_.note_loss(state.way);
   if (!std::exchange(state.has_shown_loss, true)) common_losses_.note_loss(state.way);
 }
@@ -293,7 +300,7 @@ void StallWatch::unwind(const packet::Flow& flow, FlowState& state, int doubling
 
 void StallWatch::nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times) {
   // A program that has yet to ask how its connect() went would be told of the error.
-  if (!state.tracker.client_has_sent()) return;
+  if (!state.tracker.client_has_sent() || router_.is_short_of_cpu(state.way.site)) return;
   const Bytes missing = segment_from_client(flow, packet::kAck, state.tracker.received());
   budget_ -= times;
   counts_.nudges += times;

@@ -26,6 +26,7 @@ class SiteLogic {
   void handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now);
   void tick(Instant now);
   void ask_for_replies();
+  void tell_of_shortage() { tell_every_shard({Frame::Kind::short_of_cpu}); }
   void prefer_gateways(std::set<NodeId> gateways) { flows_.roster().prefer(std::move(gateways)); }
 
   /// The site has had the flows of every gateway that answers. Until then it would drop moved connections.
