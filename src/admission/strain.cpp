@@ -14,9 +14,10 @@ constexpr Duration kVeryLate = 400ms;
 constexpr Duration kHopeless = 1s;
 constexpr double kMostRefused = 0.25;
 constexpr double kRefusedWhenHopeless = 0.875;
-constexpr double kFirstOpening = 0.05;
-constexpr double kWideningATick = 1.06;
-constexpr double kNarrowingATick = 0.85;
+/// Leaves time to answer its first request within 2 s.
+constexpr Duration kLongestHandshakeLag = 1500ms;
+/// Outlasts the time that a change of the door takes to show, so that their queue does not run dry.
+constexpr Duration kRationedHandshakeLag = 400ms;
 constexpr int kTicksOfDelay = 2;
 constexpr int kTicksToBegin = 10;
 /// The backlog of a burst or a pause is at its longest at once. Under overload it grows, tick after tick.
@@ -43,25 +44,28 @@ Strain::Relief Strain::relieve(Duration lag, Weight weight) {
   ++seen_.requests;
   latest_lag_ = lag;
   seen_.longest_lag = std::max(seen_.longest_lag, lag);
+  seen_.total_lag += lag;
   seen_.delayed += lag > kDelayed ? 1 : 0;
   seen_.late += lag > kLate ? 1 : 0;
   if (weight >= level_) return {.refuse = true};
   seen_.heaviest = std::max(seen_.heaviest, weight);
   if (ticks_left_ == 0) return {};
   if (lag >= kHopeless) return {.refuse = comes_due(refusals_owed_, kRefusedWhenHopeless), .close = true};
-  return {.refuse = comes_due(refusals_owed_, kMostRefused * way_between(lag, kLate, kVeryLate)),
+  return {.refuse = comes_due(refusals_owed_, kMostRefused * way_between(lag, kVeryLate, kHopeless)),
           .close = comes_due(closings_owed_, closing_share(lag))};
 }
 
 // A backlog that is shrinking needs no help, and each client that is closed in vain costs a handshake.
 double Strain::closing_share(Duration lag) const {
-  if (growth_ > kFastGrowth) return lag > kLate ? std::min(2 * growth_, 1.0) : 0;
+  if (growth_ > kFastGrowth) return lag > kVeryLate ? std::min(2 * growth_, 1.0) : 0;
   return growth_ < -kFastGrowth ? 0 : way_between(lag, kVeryLate, kHopeless);
 }
 
 bool Strain::admit_handshake(Weight weight, Instant now) {
-  if (weight >= level_ || std::max(seen_.handshake_lag, handshake_lag_) > kHopeless) return false;
-  if (opening_ < 1 && latest_lag_ > kLate) return false;  // the door is the gateway's, and may still be open
+  if (weight >= level_ || std::max(seen_.handshake_lag, handshake_lag_) > kLongestHandshakeLag) return false;
+  if (input_lag_ > kHopeless) return false;  // its request would wait as long again
+  if (ticks_left_ > 0 && latest_lag_ > kLate)
+    return false;  // the door is the gateway's, and may still be open
   if (weight < kChurner) return true;
   const bool admitted = churners_.take(1, weight, most_churners_, now);
   seen_.churners += admitted ? 1 : 0;
@@ -70,7 +74,12 @@ bool Strain::admit_handshake(Weight weight, Instant now) {
 }
 
 void Strain::note_input_lag(Duration lag) {
-  note_handshake_lag(std::min(lag, handshake_lag_ + kTickPeriod));
+  input_lag_ = std::min(lag, handshake_lag_ + kTickPeriod);
+  note_handshake_lag(input_lag_);
+}
+
+double Strain::opening() const {
+  return ticks_left_ > 0 || handshake_lag_ > kHopeless ? 0 : valve_.opening();
 }
 
 void Strain::tick(Duration elapsed) {
@@ -91,21 +100,22 @@ void Strain::tick(Duration elapsed) {
   growth_ += (growth - growth_) / kTicksOfGrowth;
   growing_ticks_ = growth > 0 && is_common(seen.delayed) ? growing_ticks_ + 1 : 0;
 
-  const bool late = is_common(seen.late) || seen.handshake_lag > kLate;
+  const bool late = is_common(seen.late);
   late_ticks_ = std::clamp(late_ticks_ + (late ? 1 : -1), 0, kTicksToBegin);
   // Each late tick cuts off the heavier half of the weights, and they come back within a few seconds.
   const int half = (kHeavy + std::max(kHeavy, seen.heaviest)) / 2;
   level_ = late && 2 * late_ticks_ >= kTicksToBegin ? std::min<double>(level_, half)
                                                     : std::min<double>(level_ * 1.1, kWeights);
-  // While the door is still widening, lateness needs no second look.
-  // Nor does that of handshakes, which no pause causes.
-  handshake_lag_ = seen.handshake_lag;
-  const bool strained = late && (opening_ < 1 || late_ticks_ == kTicksToBegin ||
-                                 growing_ticks_ >= kTicksOfGrowth || handshake_lag_ > kHopeless);
+  const bool strained =
+      late && (ticks_left_ > 0 || late_ticks_ == kTicksToBegin || growing_ticks_ >= kTicksOfGrowth);
   ticks_left_ = strained ? kTicksToEnd : std::max(0, ticks_left_ - 1);
-  // Those who come back must not crowd out those who stayed, so it widens only while nothing waits.
-  const double change = opening_ < 1 && is_common(seen.delayed) ? kNarrowingATick : kWideningATick;
-  opening_ = ticks_left_ > 0 ? 0 : std::clamp(opening_ * change, kFirstOpening, 1.0);
+
+  handshake_lag_ = seen.handshake_lag;
+  if (opening() == 0) valve_.engage();
+  const double mean_lag_s = to_seconds(seen.total_lag) / std::max(seen.requests, 1);
+  valve_.update(std::max(mean_lag_s / to_seconds(kDelayed),
+                         to_seconds(handshake_lag_) / to_seconds(kRationedHandshakeLag)),
+                elapsed);
 }
 
 }  // namespace seawall::admission

@@ -9,10 +9,12 @@
 //    client outside its door. So it refuses a few, and if that is not enough it closes connections as it
 //    answers them. Once requests wait for a second it closes all and refuses most, until those that are left
 //    can be served.
+// From then on, or once handshakes wait for a second, a Valve lets in as many newcomers as there is time for.
 #pragma once
 
 #include "admission/average.hpp"
 #include "admission/bucket.hpp"
+#include "base/valve.hpp"
 
 namespace seawall::admission {
 
@@ -26,8 +28,7 @@ class Strain {
   /// Call it for each request, before any work is spent on it. `lag` is how long work is waiting at present.
   Relief relieve(Duration lag, Weight weight);
   bool admit_handshake(Weight weight, Instant now);
-  /// How long handshakes wait for other work. It counts as the lag of
-  /// requests does, but only their own lag refuses light requests.
+  /// How long a handshake would wait for other work. It keeps newcomers out, and never refuses a request.
   void note_handshake_lag(Duration lag) { seen_.handshake_lag = std::max(seen_.handshake_lag, lag); }
   /// The same for packets in the shard's socket. That wait may hold a pause, so it is believed only as
   /// fast as ticks pass.
@@ -36,8 +37,8 @@ class Strain {
 
   /// Whether it has lately refused heavy sources.
   [[nodiscard]] bool sheds() const { return level_ < kWeights || refused_churners_; }
-  /// How far the door may be open. It widens slowly, as those who were turned away are still knocking.
-  [[nodiscard]] double opening() const { return opening_; }
+  /// How far the door may be open.
+  [[nodiscard]] double opening() const;
 
  private:
   /// Counts of the present tick.
@@ -50,12 +51,14 @@ class Strain {
     Weight heaviest = 0;
     Duration handshake_lag{};
     Duration longest_lag{};
+    Duration total_lag{};
   };
 
   [[nodiscard]] double closing_share(Duration lag) const;
 
   Seen seen_;
   Duration handshake_lag_{};  ///< In the last tick.
+  Duration input_lag_{};
   Duration last_longest_lag_{};
   double growth_ = 0;  ///< Of the lag, in seconds a second.
   int growing_ticks_ = 0;
@@ -70,7 +73,7 @@ class Strain {
   int ticks_left_ = 0;
   double refusals_owed_ = 0;
   double closings_owed_ = 0;
-  double opening_ = 1;
+  Valve valve_;
 };
 
 }  // namespace seawall::admission

@@ -65,8 +65,7 @@ TEST_F(SlowGateway, OpensItsDoorSoonAfterAnOverloadIfFewAreKnocking) {
   const Instant ended = origins.time.now();
   while (supervisor.door().closed() && origins.time.now() < ended + 20s) run(100, 100ms);
   EXPECT_FALSE(supervisor.door().closed());
-  test::OpenBug bug("the door widens by 6% a tick, which takes over 5 s");
-  bug.expect_at_most("seconds shut", to_seconds(origins.time.now() - ended), 2, 6.5);
+  EXPECT_LE(origins.time.now() - ended, 2s);
 }
 
 TEST_F(SlowGateway, TakesABurstOfHandshakesThatItCanFinishWithinTwoSeconds) {
@@ -77,12 +76,11 @@ TEST_F(SlowGateway, TakesABurstOfHandshakesThatItCanFinishWithinTwoSeconds) {
     shard.admit_connection({client}, false, origins.time.now()) ? void(backlog += 2ms) : void(++reset);
   }
   EXPECT_GE(backlog, 1s);
-  test::OpenBug bug("handshakes are refused once the backlog is a second, which is 500 of them");
-  bug.expect_at_most("resets", reset, 0, 250);
+  EXPECT_EQ(reset, 0);
 }
 
 TEST_F(SlowGateway, ShutsItsDoorOnABacklogOfHandshakesThoughNoRequestComesThrough) {
-  shard.note_handshake_lag(1100ms);
+  shard.note_handshake_lag(1600ms);
   EXPECT_FALSE(shard.admit_connection({1}, false, origins.time.now()));
   EXPECT_TRUE(shard.admit_connection({2}, true, origins.time.now()));
   for (int i = 0; i < 10; ++i) {

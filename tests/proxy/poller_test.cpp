@@ -53,12 +53,10 @@ class BusyPoller : public testing::Test {
       worker.poller.rank(*this, rank);
     }
     void on_ready(std::uint32_t) override { served = worker.now += cost; }
-    void on_overdue() override { refused = worker.now; }
 
     BusyPoller& worker;
     Duration cost;
     std::optional<Instant> served;
-    std::optional<Instant> refused;
     UniqueFd fd{eventfd(1, 0)};
   };
 
@@ -87,11 +85,18 @@ TEST_F(BusyPoller, ARequestDoesNotWaitForABacklogOfHandshakes) {
   EXPECT_EQ(served(), 201);
 }
 
-TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideABacklogOfRequests) {
-  add(200, Poller::Rank::request, 1ms);
+TEST_F(BusyPoller, HandshakesTakeNoTimeFromAShortBacklogOfRequests) {
   add(50, Poller::Rank::handshake, 1ms);
+  add(200, Poller::Rank::request, 1ms);
   finish();
-  EXPECT_LT(clients.back().served.value() - start, 220ms);
+  EXPECT_EQ(clients.back().served.value() - start, 200ms);
+}
+
+TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideABacklogOfRequests) {
+  add(50, Poller::Rank::handshake, 1ms);
+  add(800, Poller::Rank::request, 1500us);
+  finish();
+  EXPECT_LT(clients[49].served.value() - start, 800ms + 220ms);
 }
 
 TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideWorkBetweenPolls) {
@@ -100,20 +105,24 @@ TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideWorkBetweenPolls) {
   EXPECT_LT(clients.back().served.value() - start, 220ms);
 }
 
-TEST_F(BusyPoller, EachHandshakeIsBegunOrRefusedInTime) {
+TEST_F(BusyPoller, ForetellsHowLongTheLastHandshakeWillWaitAndServesThemAll) {
   add(250, Poller::Rank::handshake, 20ms);
   finish();
-  for (const Client& client : clients) {
-    ASSERT_NE(client.served.has_value(), client.refused.has_value());
-    EXPECT_LT((client.served ? *client.served : *client.refused) - start, 1500ms);
-  }
-  EXPECT_GE(served(), 50);
+  add(200, Poller::Rank::handshake, 20ms);
+  poller.poll({});
+  const Instant foretold = now + poller.handshake_lag();
+  finish();
+  EXPECT_EQ(served(), 450);
+  EXPECT_LT(abs(clients.back().served.value() - foretold), 200ms);
 }
 
-TEST_F(BusyPoller, AStallRefusesNoHandshake) {
+TEST_F(BusyPoller, AStallHardlyCountsInTheWaitOfHandshakes) {
   add(1, Poller::Rank::handshake, 5s);
   add(100, Poller::Rank::handshake, 5ms);
-  finish();
+  do {
+    poller.poll({});
+    EXPECT_LT(poller.handshake_lag(), 600ms);
+  } while (poller.has_queue());
   EXPECT_EQ(served(), 101);
 }
 

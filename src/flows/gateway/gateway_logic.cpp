@@ -8,14 +8,14 @@ namespace seawall::flows {
 namespace {
 
 constexpr Duration kBeaconPeriod = 500ms;
-/// A change of room that is worth a beacon of its own.
+/// A relative change of room that is worth a beacon of its own.
 constexpr double kNotableChange = 0.1;
 /// Only a gateway that has just started can lack runs that a site has. Later it takes no site's word, since
 /// sites are the most exposed nodes and a false run would reset clients.
 constexpr Duration kYouth = 5min;
 
 bool differs_notably(double a, double b) {
-  return std::abs(a - b) > kNotableChange || (a == 0) != (b == 0);
+  return std::abs(a - b) > kNotableChange * std::max(a, b);
 }
 
 }  // namespace

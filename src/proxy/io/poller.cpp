@@ -9,6 +9,9 @@
 namespace seawall::proxy {
 
 constexpr size_t kQueuedPerTurn = 32;
+/// For so long a handshake gives way to every request.
+constexpr Duration kHandshakePatience = 800ms;
+constexpr int kHandshakesInThePace = 64;
 /// A longer gap between two readings of the clock is a stall.
 constexpr Duration kLongestStep = 50ms;
 
@@ -55,7 +58,7 @@ void Poller::enqueue(Listener& listener, std::uint32_t events) {
   listener.queued_events_ |= events;
   if (listener.is_queued()) return;
   listener.queued_ = listener.ranks_as_handshake() ? running_time_ : last_reading_;
-  listener.queued_turn_ = turn_;
+  listener.queued_turn_ = listener.ranks_as_handshake() ? next_handshake_++ : turn_;
   (listener.ranks_as_handshake() ? handshakes_ : requests_).push_back(listener);
 }
 
@@ -80,17 +83,23 @@ void Poller::serve_requests() {
 void Poller::serve_handshakes() {
   if (handshakes_.empty()) return;
   const Instant began = read_clock();
-  const Duration waited = running_time_ - std::max(handshakes_served_, handshakes_.front().queued_);
-  const Instant end = began + std::min(waited, kLongestStep) / 3;
+  if (!requests_.empty() && running_time_ - handshakes_.front().queued_ < kHandshakePatience) return;
+  handshakes_served_ = std::max(handshakes_served_, handshakes_.front().queued_);
+  const Instant end = began + std::min(running_time_ - handshakes_served_, kLongestStep) / 3;
   for (size_t left = kQueuedPerTurn; left > 0 && !handshakes_.empty(); --left) {
-    const bool is_overdue = handshake_lag() > kLongestHandshakeLag;
     Listener& listener = handshakes_.front();
     handshakes_.pop_front();
-    const std::uint32_t events = std::exchange(listener.queued_events_, 0);
-    is_overdue ? listener.on_overdue() : listener.on_ready(events);
-    if (read_clock() > end && !is_overdue) break;
+    listener.on_ready(std::exchange(listener.queued_events_, 0));
+    const Instant now = read_clock();
+    const Duration taken = running_time_ - std::exchange(handshakes_served_, running_time_);
+    handshake_pace_ += (taken - handshake_pace_) / kHandshakesInThePace;
+    if (now > end) break;
   }
-  handshakes_served_ = running_time_;
+}
+
+Duration Poller::handshake_lag() const {
+  if (handshakes_.empty()) return {};
+  return handshake_pace_ * static_cast<std::uint16_t>(next_handshake_ - handshakes_.front().queued_turn_);
 }
 
 Instant Poller::poll(Duration patience) {

@@ -23,8 +23,6 @@ class Poller {
    public:
     /// Gets epoll's event bits.
     virtual void on_ready(std::uint32_t events) = 0;
-    /// Called in its place for a handshake that has waited too long to be worth beginning.
-    virtual void on_overdue() {}
 
    protected:
     ~Listener() = default;
@@ -36,12 +34,9 @@ class Poller {
     boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> hook_;
     Instant queued_;  // for a handshake, by running_time_
     std::uint32_t queued_events_ = 0;
-    std::uint16_t queued_turn_ = 0;
+    std::uint16_t queued_turn_ = 0;  // for a handshake, its number in the queue
     Rank rank_ = Rank::in_hand;
   };
-
-  /// Leaves time to answer its first request within 2 s.
-  static constexpr Duration kLongestHandshakeLag = 1200ms;
 
   explicit Poller(std::function<Instant()> clock = Clock::now);
 
@@ -60,10 +55,8 @@ class Poller {
   /// When the oldest request that is being served, or is still queued, was seen. Work that no event of this
   /// poller has brought is only as late as the queue.
   [[nodiscard]] Instant behind_since() const;
-  /// How long the oldest handshake has waited for other work. A stall of the process hardly counts.
-  [[nodiscard]] Duration handshake_lag() const {
-    return handshakes_.empty() ? Duration() : running_time_ - handshakes_.front().queued_;
-  }
+  /// How long another handshake would wait, at the recent pace. A stall of the process hardly counts.
+  [[nodiscard]] Duration handshake_lag() const;
 
   /// Waits up to `patience` for events and delivers them. Returns when the wait ended.
   Instant poll(Duration patience);
@@ -92,8 +85,10 @@ class Poller {
   Queue handshakes_;
   Instant woken_;
   Instant last_reading_;
-  Instant running_time_;       // a clock that skips stalls
-  Instant handshakes_served_;  // by that clock
+  Instant running_time_;           // a clock that skips stalls
+  Instant handshakes_served_;      // by that clock
+  Duration handshake_pace_ = 1ms;  // from one to the next, while some are waiting
+  std::uint16_t next_handshake_ = 0;
   std::uint16_t turn_ = 0;
   bool is_delivering_ = false;
 };

@@ -29,9 +29,4 @@ void Transport::wake() {
   if (fiber_ != nullptr) fiber_->wake();
 }
 
-void Transport::on_overdue() {
-  was_overdue_ = true;
-  wake();
-}
-
 }  // namespace seawall::proxy

@@ -93,7 +93,6 @@ class Transport : protected Poller::Listener {
 
  private:
   void on_ready(std::uint32_t /*events*/) override { wake(); }
-  void on_overdue() override;
 
   Fiber* fiber_ = nullptr;
   Transport* whole_ = nullptr;
