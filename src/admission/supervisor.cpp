@@ -429,7 +429,7 @@ flows::Room Supervisor::room() const {
   if (own_fullness >= kNearlyFull) return {};
   flows::Room room = door_.room();
   if (conditions_.withdrawn || own_fullness > kCrowded) room.wanted = 0;
-  room.takes_regulars = !conditions_.withdrawn && share_.home() > 0;
+  room.takes_regulars = !conditions_.withdrawn && share_.home() > 0 && opening_ == 1;
   return room;
 }
 
