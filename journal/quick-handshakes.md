@@ -1,0 +1,35 @@
+# The usual TLS handshake, without OpenSSL's session
+
+## The problem
+
+With a new connection for every 23 requests, `Handshake::advance` was 18% of a shard, or about 650 µs a handshake with cold caches. Making the key share and signing were a quarter of that.
+Much of the rest was OpenSSL 3.0 finding algorithms by name, taking locks, and printing secrets for its key log. Losing an origin sends 1.3 million handshakes to the others.
+
+## Options
+
+| Option | A handshake | Why not, or why |
+| --- | --- | --- |
+| OpenSSL 3.5 | About a fifth less | Debian 12 has 3.0 |
+| Debian's wolfSSL | More | |
+| BoringSSL | About 0.6 times | [Its symbols clash with OpenSSL's](tls-records.md) |
+| No ticket | 428 µs, against 467 | Clients could not resume |
+| Our own messages and key schedule over the libraries' arithmetic | 235 µs | Chosen |
+
+The last two rows are from one run of `experiment-library-records`, whose variants take turns, on a busy Intel Xeon virtual machine. The others are from earlier probes on another machine.
+
+[Earlier](tls-records.md) we declined to put code of ours inside a handshake. What changed our mind is how little a TLS 1.3 server does if it may decline everything unusual: it answers one
+message, and then compares 36 bytes that it already knows. There is no state machine to confuse, no retry, no early data, and no certificate to verify.
+
+## What is left
+
+About 60% is libsodium's two multiplications, at some 70 µs each here, and 20% the signature. We had expected the one by the base point to take a third of the other, and it does not.
+OpenSSL's own X25519 would have to be reached through its key objects, and was not tried. Using a key share twice would weaken forward secrecy.
+
+## What could go wrong
+
+- **A client's certificate is skipped.** A service with `client_ca` gets no `Signer`, so none of this runs for it. A ticket that holds a certificate is not resumed here.
+- **Two forms of ticket.** A form of our own would save about 10 µs, but a client whose next hello differs would lose its session. So the session is OpenSSL's encoding, under the same keys.
+  That also tests our key schedule, since each side must accept the other's binders.
+- **A laxer parser.** Anything malformed in what we read goes to OpenSSL, which sends the alert. We do not look into extensions that we ignore, so a hello that is malformed only there is now answered.
+- **Mistakes of our own.** The tests change every byte of a resuming hello, replay a hello, and send wrong, short, long and unencrypted Finished messages under the client's real keys. The fuzzer of hellos runs both kinds.
+  No cryptographer has reviewed this code.
