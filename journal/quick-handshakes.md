@@ -13,19 +13,24 @@ Much of the rest was OpenSSL 3.0 finding algorithms by name, taking locks, and p
 | Debian's wolfSSL | More | |
 | BoringSSL | About 0.6 times | [Its symbols clash with OpenSSL's](tls-records.md) |
 | No ticket | 428 µs, against 467 | Clients could not resume |
-| Our own messages and key schedule over the libraries' arithmetic | 235 µs | Chosen |
+| Our own messages and key schedule over the libraries' arithmetic | 235 µs | Built, and kept out of the product |
 
 The last two rows are from one run of `experiment-library-records`, whose variants take turns, on a busy Intel Xeon virtual machine. The others are from earlier probes on another machine.
 
-[Earlier](tls-records.md) we declined to put code of ours inside a handshake. What changed our mind is how little a TLS 1.3 server does if it may decline everything unusual: it answers one
-message, and then compares 36 bytes that it already knows. There is no state machine to confuse, no retry, no early data, and no certificate to verify.
+A TLS 1.3 server does very little if it may leave every unusual hello to OpenSSL: it answers one message, and then compares 36 bytes that it already knows.
+With that, a shard at 3,500 keyed requests a second took 132 µs for each, against 144, in one pair of runs. curl, GnuTLS, Node.js and Java connected with P-256 and RSA keys, and the three that tried resumed.
 
-## What is left
+## Why OpenSSL still makes every handshake
+
+It would be a second handshake beside the library's, some 600 lines that guard a payments API and that no cryptographer has read. A twelfth of a shard does not pay for that.
+`experiments/quick_handshake` has it as a patch, with its tests.
+
+## What is left of the quick one
 
 About 60% is libsodium's two multiplications, at some 70 µs each here, and 20% the signature. We had expected the one by the base point to take a third of the other, and it does not.
 OpenSSL's own X25519 would have to be reached through its key objects, and was not tried. Using a key share twice would weaken forward secrecy.
 
-## What could go wrong
+## What could go wrong with it
 
 - **A client's certificate is skipped.** A service with `client_ca` gets no `Signer`, so none of this runs for it. A ticket that holds a certificate is not resumed here.
 - **Two forms of ticket.** A form of our own would save about 10 µs, but a client whose next hello differs would lose its session. So the session is OpenSSL's encoding, under the same keys.

@@ -53,7 +53,7 @@ class LibrarySession {
 
 class KeysOnly {
  public:
-  explicit KeysOnly(auto start) : handshake_(std::make_unique<Handshake>(std::move(start))) {}
+  explicit KeysOnly(TlsSession session) : handshake_(std::make_unique<Handshake>(std::move(session))) {}
 
   void serve(std::string_view bytes, std::string_view answer, std::string& sent) {
     if (handshake_) {
@@ -69,11 +69,6 @@ class KeysOnly {
  private:
   std::unique_ptr<Handshake> handshake_;
   std::optional<Records> records_;
-};
-
-class Quick : public KeysOnly {
- public:
-  using KeysOnly::KeysOnly;
 };
 
 template <class Session>
@@ -92,13 +87,9 @@ class Variant {
       std::string up;
       lab::traffic::tls::Client& client = ends_.emplace_back(clients_, up);
       timed(handshake_us_, [&] {
-        if constexpr (std::is_same_v<Session, Quick>) {
-          sessions_.emplace_back(context_);
-        } else {
-          TlsSession session = context_.new_session();
-          adjust_(session.get());
-          sessions_.emplace_back(std::move(session));
-        }
+        TlsSession session = context_.new_session();
+        adjust_(session.get());
+        sessions_.emplace_back(std::move(session));
       });
       for (int flight = 0; flight < 2; ++flight) exchange(sessions_.back(), client, up, handshake_us_);
     }
@@ -168,6 +159,5 @@ int main() {
           Variant<KeysOnly>("keys only, AES-256", identity, clients, use_clients_order),
           Variant<KeysOnly>("keys only, AES-128", identity, clients, [](SSL*) {}),
           Variant<KeysOnly>("keys only, AES-128, no ticket", identity, clients,
-                            [](SSL* it) { SSL_set_num_tickets(it, 0); }),
-          Variant<Quick>("keys only, quick handshake", identity, clients, nullptr));
+                            [](SSL* it) { SSL_set_num_tickets(it, 0); }));
 }

@@ -3,6 +3,5 @@ find_package(LibLZMA REQUIRED)
 find_package(CURL REQUIRED)
 find_package(ZLIB REQUIRED)
 pkg_check_modules(brotli REQUIRED IMPORTED_TARGET libbrotlidec)
-pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 seawall_library(proxy base detour identity ipc netlink BZip2::BZip2 CURL::libcurl LibLZMA::LibLZMA ZLIB::ZLIB PkgConfig::brotli
-                PkgConfig::sodium PkgConfig::zstd)
+                PkgConfig::zstd)

@@ -1,6 +1,6 @@
 // The first bytes from any client: a real hello with some parts replaced, since the library's parser gives
 // the fuzzer no coverage to steer by. The name must not depend on how the bytes are cut, and must be the one
-// that either kind of handshake then sees.
+// that the handshake then sees.
 #include <fuzzer/FuzzedDataProvider.h>
 #include <openssl/ssl.h>
 
@@ -21,7 +21,6 @@ const seawall::test::Identity& identity() {
 
 std::string hello_of(int version) {
   TlsSession session = TlsContext::for_application("pay.example", identity().certificate).new_session();
-  SSL_set1_groups_list(session.get(), "X25519:P-256");
   SSL_set_max_proto_version(session.get(), version);
   std::string_view nothing;
   std::string hello;
@@ -52,14 +51,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
   if (whole.server_name() != halves.server_name()) std::abort();
   if (!whole.server_name()) return 0;
 
-  const auto check = [&](Handshake&& handshake) {
-    std::string_view rest = bytes;
-    std::string answer;
-    const Handshake::Step step = handshake.advance(rest, answer);
-    if (step == Handshake::Step::done) std::abort();
-    if (step != Handshake::Step::failed && whole.server_name() != handshake.server_name()) std::abort();
-  };
-  check(Handshake(context.new_session()));
-  check(Handshake(context));
+  Handshake handshake(context.new_session());
+  std::string answer;
+  const Handshake::Step step = handshake.advance(bytes, answer);
+  if (step == Handshake::Step::done) std::abort();
+  if (step != Handshake::Step::failed && whole.server_name() != handshake.server_name()) std::abort();
   return 0;
 }

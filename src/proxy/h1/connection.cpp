@@ -152,13 +152,13 @@ Task<std::optional<Ending>> Connection::start_tls_by_name() {
     co_return Ending::tls_failed;
   }
   service_ = *chosen;
-  client_.start_tls(*service().tls);
+  client_.start_tls(service().tls->new_session());
   co_return std::nullopt;
 }
 
 Task<std::optional<Ending>> Connection::shake_hands() {
   if (service().tls && service().virtual_hosts == nullptr) {
-    client_.start_tls(*service().tls);
+    client_.start_tls(service().tls->new_session());
   } else if (service().tls) {
     if (const auto ending = co_await start_tls_by_name()) co_return ending;
   }

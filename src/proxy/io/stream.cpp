@@ -35,8 +35,8 @@ Stream::Stream(Poller& poller, std::unique_ptr<detour::Pipe> pipe)
 
 Stream::~Stream() = default;
 
-void Stream::start_tls(const TlsContext& server) {
-  tls_ = std::make_unique<TlsLayer>(*transport_, server, input.view());
+void Stream::start_tls(TlsSession tls) {
+  tls_ = std::make_unique<TlsLayer>(*transport_, std::move(tls), input.view());
   input.consume(input.view().size());
 }
 

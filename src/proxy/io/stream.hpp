@@ -45,7 +45,7 @@ class Stream {
   void attach(Fiber* fiber) { transport_->attach(fiber_ = fiber); }
 
   /// For a stream without TLS so far. What is in `input` begins the handshake.
-  void start_tls(const TlsContext& server);
+  void start_tls(TlsSession tls);
   /// Waits for TCP to connect, and then for TLS.
   Task<Io> handshake(Instant deadline);
 

@@ -7,16 +7,17 @@ namespace {
 
 constexpr size_t kDigestBytes = 32;
 
+/// Fetched once, because OpenSSL's lookup by name costs more than hashing a request.
+const EVP_MD* sha256() {
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  return algorithm;
+}
+
 unsigned char* as_output(std::string& digest) {
   return reinterpret_cast<unsigned char*>(digest.data());
 }
 
 }  // namespace
-
-const EVP_MD* sha256() {
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  return algorithm;
-}
 
 std::string digest_of(std::string_view bytes) {
   std::string digest(kDigestBytes, '\0');

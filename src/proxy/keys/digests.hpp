@@ -12,8 +12,6 @@
 
 namespace seawall::proxy {
 
-/// Fetched once, because OpenSSL's lookup by name costs more than hashing a request.
-const EVP_MD* sha256();
 std::string digest_of(std::string_view bytes);
 
 /// An application may answer before the body has ended, so this may cover only a part of the tail.

@@ -76,22 +76,17 @@ bool CipherSuite::open(const Key& key, const Nonce& nonce, std::string_view head
       .open(nonce, as_bytes(header), as_bytes(sealed), reinterpret_cast<std::uint8_t*>(into));
 }
 
-void CipherSuite::mac(const Secret& key, std::string_view text, Secret& out) {
-  EVP_MAC_CTX* hmac = library_->hmac.get();
-  check_openssl(EVP_MAC_init(hmac, key.data(), secret_bytes(), nullptr) == 1 &&
-                    EVP_MAC_update(hmac, as_bytes(text).data(), text.size()) == 1 &&
-                    EVP_MAC_final(hmac, out.data(), nullptr, out.size()) == 1,
-                "derive a key");
-}
-
-void CipherSuite::expand(const Secret& secret, std::string_view label, std::span<std::uint8_t> out,
-                         std::string_view context) {
+void CipherSuite::expand(const Secret& secret, std::string_view label, std::span<std::uint8_t> out) {
   constexpr std::string_view kPrefix = "tls13 ";
   std::string info{'\0', static_cast<char>(out.size()), static_cast<char>(kPrefix.size() + label.size())};
-  info.append(kPrefix).append(label).append(1, static_cast<char>(context.size())).append(context);
-  info += '\1';  // HKDF's first block
+  info.append(kPrefix).append(label).append({'\0', '\1'});  // no context, and HKDF's first block
+  EVP_MAC_CTX* hmac = library_->hmac.get();
   Secret block;
-  mac(secret, info, block);
+  size_t written = 0;
+  check_openssl(EVP_MAC_init(hmac, secret.data(), secret_bytes(), nullptr) == 1 &&
+                    EVP_MAC_update(hmac, as_bytes(info).data(), info.size()) == 1 &&
+                    EVP_MAC_final(hmac, block.data(), &written, block.size()) == 1,
+                "derive a traffic key");
   std::copy_n(block.begin(), out.size(), out.begin());
   OPENSSL_cleanse(block.data(), block.size());
 }

@@ -36,11 +36,8 @@ class CipherSuite {
   [[nodiscard]] bool open(const Key& key, const Nonce& nonce, std::string_view header,
                           std::string_view sealed, char* into);
 
-  /// TLS 1.3's HKDF-Expand-Label, for no more than secret_bytes(). `out` may be the secret.
-  void expand(const Secret& secret, std::string_view label, std::span<std::uint8_t> out,
-              std::string_view context = {});
-  /// HMAC with the suite's hash. `out` may be the key.
-  void mac(const Secret& key, std::string_view text, Secret& out);
+  /// TLS 1.3's HKDF-Expand-Label with no context, for no more than secret_bytes(). `out` may be the secret.
+  void expand(const Secret& secret, std::string_view label, std::span<std::uint8_t> out);
   /// TLS 1.2's PRF. The seed begins with the label.
   void prf(const Secret& master, std::string_view seed, std::span<std::uint8_t> out) const;
 
@@ -49,10 +46,5 @@ class CipherSuite {
 
   std::unique_ptr<Library> library_;
 };
-
-/// Its number in TLS 1.3.
-constexpr std::uint16_t code_of(CipherSuite::Id id) {
-  return 0x1301 + static_cast<int>(id);
-}
 
 }  // namespace seawall::proxy

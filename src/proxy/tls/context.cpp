@@ -1,7 +1,9 @@
 #include "proxy/tls/context.hpp"
 
+#include <openssl/core_names.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
@@ -13,7 +15,7 @@
 #include "base/error.hpp"
 #include "proxy/tls/certificates.hpp"
 #include "proxy/tls/client_names.hpp"
-#include "proxy/tls/quick_handshake.hpp"
+#include "proxy/tls/handshake.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -35,8 +37,8 @@ struct ServerState {
 
   static inline std::atomic<std::uint64_t> last_number;
   std::uint64_t number = ++last_number;
-  Tickets tickets;
-  std::optional<Signer> signer;  // unless only OpenSSL can make its handshakes
+  std::vector<std::string> ticket_keys;  // the first seals new tickets
+  Owned<EVP_CIPHER, EVP_CIPHER_free> ticket_cipher{EVP_CIPHER_fetch(nullptr, "AES-256-CBC", nullptr)};
 };
 
 std::string written_by(const auto& write) {
@@ -139,9 +141,27 @@ std::optional<Instant> verify_chain(SSL_CTX* context, std::string_view pem) {
 /// Gives OpenSSL the key for a ticket that it is about to seal or open.
 int set_ticket_key(SSL* session, unsigned char* name, unsigned char* iv, EVP_CIPHER_CTX* cipher,
                    EVP_MAC_CTX* mac, int seals) {
-  enum Result : std::int8_t { unknown, use, use_and_renew };
-  if (!ServerState::of(SSL_get_SSL_CTX(session)).tickets.set_keys(name, iv, cipher, mac, seals != 0))
-    return unknown;
+  constexpr size_t kNameBytes = 16;
+  constexpr size_t kMacKeyBytes = 32;
+  enum Result : std::int8_t { failed = -1, unknown, use, use_and_renew };
+  const ServerState& state = ServerState::of(SSL_get_SSL_CTX(session));
+  const auto key = std::ranges::find_if(state.ticket_keys, [&](const std::string& it) {
+    return seals != 0 || it.starts_with(as_text({name, kNameBytes}));
+  });
+  if (key == state.ticket_keys.end()) return unknown;
+  const unsigned char* bytes = as_bytes(*key).data();
+  if (seals != 0) std::copy_n(bytes, kNameBytes, name);
+  std::string hash = "SHA256";
+  const std::array parameters{
+      OSSL_PARAM_construct_utf8_string(OSSL_MAC_PARAM_DIGEST, hash.data(), 0),
+      OSSL_PARAM_construct_octet_string(OSSL_MAC_PARAM_KEY, const_cast<unsigned char*>(bytes + kNameBytes),
+                                        kMacKeyBytes),
+      OSSL_PARAM_construct_end()};
+  if ((seals != 0 && RAND_bytes(iv, EVP_MAX_IV_LENGTH) != 1) ||
+      EVP_MAC_CTX_set_params(mac, parameters.data()) != 1 ||
+      EVP_CipherInit_ex2(cipher, state.ticket_cipher.get(), bytes + kNameBytes + kMacKeyBytes, iv, seals,
+                         nullptr) != 1)
+    return failed;
   return seals == 0 && SSL_version(session) == TLS1_3_VERSION ? use_and_renew
                                                               : use;  // its clients use a ticket once
 }
@@ -159,8 +179,8 @@ SSL_TICKET_RETURN verify_resumed_client(SSL* session, SSL_SESSION* resumed, cons
   return status == SSL_TICKET_SUCCESS ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_USE_RENEW;
 }
 
-void show_certificates(SSL_CTX* context, const std::vector<CertifiedKey>& keys) {
-  for (const CertifiedKey& pair : keys) {
+void show_certificates(SSL_CTX* context, std::string_view certificates, std::string_view keys) {
+  for (const CertifiedKey& pair : read_certified_keys(certificates, keys)) {
     require_usable(
         SSL_CTX_use_cert_and_key(context, pair.certificate.get(), pair.key.get(), nullptr, 1) == 1 &&
             SSL_CTX_select_current_cert(context, pair.certificate.get()) == 1,
@@ -187,7 +207,7 @@ void TlsDeleter::operator()(SSL_CTX* context) const {
   SSL_CTX_free(context);
 }
 
-TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), TlsDeleter()) {
+TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method())) {
   SSL_CTX* context = context_.get();
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   // The system's configuration may name others, which CipherSuite does not have.
@@ -204,8 +224,7 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
                                    std::string ticket_key) {
   TlsContext made;
   SSL_CTX* context = made.context_.get();
-  const std::vector<CertifiedKey> keys = read_certified_keys(chain, key);
-  show_certificates(context, keys);
+  show_certificates(context, chain, key);
   // The client picks the group, and so what its handshake costs here. In TLS 1.2 its certificate's curve must
   // be listed too.
   SSL_CTX_set1_groups_list(context, client_ca.empty() ? "X25519:P-256:P-384" : "X25519:P-256:P-384:P-521");
@@ -218,9 +237,12 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
   // ChaCha20.
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
   SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
-  SSL_CTX_set_ex_data(context, ServerState::index(),
-                      new ServerState{.tickets = {context, std::move(ticket_key)},
-                                      .signer = client_ca.empty() ? Signer::of(keys) : std::nullopt});
+  SSL_CTX_set_num_tickets(context, 1);
+  SSL_CTX_set_timeout(context, kTicketLifetime / 1s);
+  constexpr std::string_view kSessionScope = "seawall";
+  SSL_CTX_set_session_id_context(context, as_bytes(kSessionScope).data(), kSessionScope.size());
+  require_usable(ticket_key.size() == kTicketKeyBytes, "the ticket key has the wrong size");
+  SSL_CTX_set_ex_data(context, ServerState::index(), new ServerState{.ticket_keys = {std::move(ticket_key)}});
   SSL_CTX_set_tlsext_ticket_key_evp_cb(context, set_ticket_key);
   SSL_CTX_set_session_ticket_cb(context, nullptr, verify_resumed_client, nullptr);
   return made;
@@ -253,13 +275,11 @@ TlsSession TlsContext::new_session() const {
   return session;
 }
 
-std::unique_ptr<QuickHandshake> TlsContext::answer(const UsualHello& hello, std::string& out) const {
-  const ServerState& state = ServerState::of(context_.get());
-  return state.signer ? QuickHandshake::answer(hello, *state.signer, state.tickets, out) : nullptr;
-}
-
 void TlsContext::accept_tickets(std::vector<std::string> keys) {
-  ServerState::of(context_.get()).tickets.accept(std::move(keys));
+  std::vector<std::string>& known = ServerState::of(context_.get()).ticket_keys;
+  std::erase_if(keys, [](const std::string& key) { return key.size() != kTicketKeyBytes; });
+  keys.insert(keys.begin(), std::move(known.front()));
+  known = std::move(keys);
 }
 
 std::optional<Instant> TlsContext::trusted_until(const CertifiedClient& client) const {

@@ -13,9 +13,6 @@
 
 namespace seawall::proxy {
 
-class QuickHandshake;
-struct UsualHello;
-
 struct TlsDeleter {
   void operator()(SSL* session) const;
   void operator()(SSL_CTX* context) const;
@@ -43,7 +40,6 @@ struct CertifiedClient {
   Instant chain_expiry;           ///< As that context found it.
 };
 
-/// Its copies share all their state.
 class TlsContext {
  public:
   /// The arguments are PEM text. With a `client_ca`, every client needs a certificate that it signed, and
@@ -54,8 +50,6 @@ class TlsContext {
   static TlsContext for_application(const std::string& name, std::string_view ca);
 
   [[nodiscard]] TlsSession new_session() const;
-  /// For a server. See QuickHandshake::answer().
-  [[nodiscard]] std::unique_ptr<QuickHandshake> answer(const UsualHello& hello, std::string& out) const;
   /// Also resumes sessions whose tickets were sealed with these keys, in place of those of the last call.
   void accept_tickets(std::vector<std::string> keys);
   /// Until when a client would still be let in, which an earlier context may have done: until the first
@@ -68,7 +62,7 @@ class TlsContext {
  private:
   TlsContext();
 
-  std::shared_ptr<SSL_CTX> context_;
+  std::unique_ptr<SSL_CTX, TlsDeleter> context_;
   std::optional<std::string> application_name_;
 };
 

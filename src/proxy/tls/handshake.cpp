@@ -3,10 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
-#include <utility>
-
 #include "proxy/tls/hello_reader.hpp"
-#include "proxy/tls/quick_handshake.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -63,15 +60,7 @@ const BIO_METHOD* Handshake::bio_method() {
   return method;
 }
 
-Handshake::Handshake(TlsSession session) {
-  use_library(std::move(session));
-}
-
-Handshake::Handshake(TlsContext server) : server_(std::move(server)) {}
-Handshake::~Handshake() = default;
-
-void Handshake::use_library(TlsSession session) {
-  session_ = std::move(session);
+Handshake::Handshake(TlsSession session) : session_(std::move(session)) {
   BIO* bio = BIO_new(bio_method());
   if (bio == nullptr) throw std::bad_alloc();
   BIO_set_data(bio, this);
@@ -103,51 +92,6 @@ void Handshake::on_secret(std::string_view line) {
 }
 
 Handshake::Step Handshake::advance(std::string_view& bytes, std::string& out) {
-  if (session_) return advance_library(bytes, out);
-  return quick_ ? advance_quickly(bytes, out) : choose(bytes, out);
-}
-
-// What can be no record counts as whole after its header, so that it is refused without a wait.
-bool Handshake::gather_record(std::string_view& bytes) {
-  const auto fill_to = [&](size_t size) {
-    const std::string_view part = bytes.substr(0, size - std::min(size, record_.size()));
-    bytes.remove_prefix(part.size());
-    return record_.append(part).size() >= size;
-  };
-  if (!fill_to(SSL3_RT_HEADER_LENGTH)) return false;
-  const ByteView header = as_bytes(record_);
-  const size_t length = header[3] << 8 | header[4];
-  return header[1] != SSL3_VERSION_MAJOR || length > SSL3_RT_MAX_TLS13_ENCRYPTED_LENGTH ||
-         fill_to(SSL3_RT_HEADER_LENGTH + length);
-}
-
-Handshake::Step Handshake::choose(std::string_view& bytes, std::string& out) {
-  if (!gather_record(bytes)) return Step::needs_input;
-  const std::string record = std::exchange(record_, {});
-  const std::optional<UsualHello> hello = UsualHello::parse(record);
-  if (hello) quick_ = server_->answer(*hello, out);
-  if (quick_) {
-    server_name_ = hello->server_name;
-    fingerprint_ = Ja4(hello->message);
-    return advance_quickly(bytes, out);
-  }
-  use_library(server_->new_session());
-  std::string_view first = record;
-  const Step step = advance_library(first, out);
-  return step == Step::needs_input ? advance_library(bytes, out) : step;
-}
-
-Handshake::Step Handshake::advance_quickly(std::string_view& bytes, std::string& out) {
-  Step step = Step::needs_input;
-  while (step == Step::needs_input && gather_record(bytes))
-    step = quick_->receive(std::exchange(record_, {}), out);
-  if (step != Step::done) return step;
-  terms_ = quick_->terms();
-  secrets_ = quick_->secrets();
-  return step;
-}
-
-Handshake::Step Handshake::advance_library(std::string_view& bytes, std::string& out) {
   input_ = &bytes;
   output_ = &out;
   // SSL_get_error takes whatever is in the thread's queue for this connection's failure.
@@ -177,7 +121,7 @@ bool Handshake::settle() {
 }
 
 std::unique_ptr<CertifiedClient> Handshake::client() const {
-  return terms_.is_server && session_ ? certified_client(session_.get()) : nullptr;
+  return terms_.is_server ? certified_client(session_.get()) : nullptr;
 }
 
 }  // namespace seawall::proxy

@@ -1,5 +1,5 @@
-// A handshake, run on bytes in memory: QuickHandshake's for a client's usual hello, and otherwise OpenSSL's.
-// When it is over it hands its keys to Records, and can be freed.
+// OpenSSL's handshake, run on bytes in memory. When it is over it hands its keys to Records, and can be
+// freed.
 #pragma once
 
 #include <openssl/bio.h>
@@ -17,12 +17,9 @@ class Handshake {
   /// Call once for each context whose sessions come here.
   static void prepare(SSL_CTX* context);
 
-  /// All of it is OpenSSL's.
   explicit Handshake(TlsSession session);
-  explicit Handshake(TlsContext server);
   Handshake(const Handshake&) = delete;
   Handshake& operator=(const Handshake&) = delete;
-  ~Handshake();
 
   /// Takes from the front of `bytes`, never beyond the handshake's end. Appends what is to be sent to `out`.
   Step advance(std::string_view& bytes, std::string& out);
@@ -37,18 +34,10 @@ class Handshake {
 
  private:
   static const BIO_METHOD* bio_method();
-  void use_library(TlsSession session);
-  Step choose(std::string_view& bytes, std::string& out);
-  Step advance_quickly(std::string_view& bytes, std::string& out);
-  Step advance_library(std::string_view& bytes, std::string& out);
-  bool gather_record(std::string_view& bytes);
   void on_secret(std::string_view line);
   bool settle();
 
-  std::optional<TlsContext> server_;
-  std::unique_ptr<QuickHandshake> quick_;
   TlsSession session_;
-  std::string record_;                 // the start of one, while the library is not in use
   std::string_view* input_ = nullptr;  // while it advances
   std::string* output_ = nullptr;
   std::string server_name_;

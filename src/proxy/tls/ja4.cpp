@@ -10,19 +10,38 @@
 #include <span>
 #include <vector>
 
-#include "proxy/tls/wire.hpp"
-
 namespace seawall::proxy {
 namespace {
 
 using Codes = std::vector<std::uint16_t>;
 
-Codes codes_in(WireReader list) {
-  Codes all;
-  while (!list.empty()) all.push_back(list.number(2));
-  std::erase_if(all, is_grease);
-  return all;
+/// The codes that RFC 8701 has clients pick at random.
+bool is_grease(std::uint16_t code) {
+  return (code & 0x0f0f) == 0x0a0a && code >> 8 == (code & 0xff);
 }
+
+/// It gives what there is, and then nothing.
+struct Reader {
+  std::string_view rest;
+
+  std::string_view take(size_t count) {
+    const std::string_view taken = rest.substr(0, count);
+    rest.remove_prefix(taken.size());
+    return taken;
+  }
+  std::uint16_t number(size_t bytes) {
+    std::uint16_t value = 0;
+    for (const char byte : take(bytes)) value = value << 8 | static_cast<std::uint8_t>(byte);
+    return value;
+  }
+  Reader vector(size_t length_bytes) { return {take(number(length_bytes))}; }
+  Codes codes() {
+    Codes all;
+    while (!rest.empty()) all.push_back(number(2));
+    std::erase_if(all, is_grease);
+    return all;
+  }
+};
 
 std::string list_of(const Codes& codes) {
   return fmt::format("{:04x}", fmt::join(codes, ","));
@@ -49,27 +68,25 @@ std::string ends_of(std::string_view protocol) {
 }  // namespace
 
 Ja4::Ja4(std::string_view hello) {
-  bool is_cut = false;
-  WireReader reader(hello, is_cut);
+  Reader reader{hello};
   reader.take(SSL3_HM_HEADER_LENGTH);
   std::uint16_t version = reader.number(2);
   reader.take(SSL3_RANDOM_SIZE);
   reader.vector(1);  // the session
-  Codes ciphers = codes_in(reader.vector(2));
+  Codes ciphers = reader.vector(2).codes();
   reader.vector(1);  // compression
 
   Codes extensions;
   Codes signatures;
   std::string_view protocol;
-  for (WireReader list = reader.vector(2); !list.empty();) {
+  for (Reader list = reader.vector(2); !list.rest.empty();) {
     const std::uint16_t type = list.number(2);
-    WireReader body = list.vector(2);
+    Reader body = list.vector(2);
     if (!is_grease(type)) extensions.push_back(type);
-    if (type == TLSEXT_TYPE_signature_algorithms) signatures = codes_in(body.vector(2));
-    if (type == TLSEXT_TYPE_application_layer_protocol_negotiation)
-      protocol = body.vector(2).vector(1).rest();
+    if (type == TLSEXT_TYPE_signature_algorithms) signatures = body.vector(2).codes();
+    if (type == TLSEXT_TYPE_application_layer_protocol_negotiation) protocol = body.vector(2).vector(1).rest;
     if (type != TLSEXT_TYPE_supported_versions) continue;
-    if (const Codes versions = codes_in(body.vector(1)); !versions.empty())
+    if (const Codes versions = body.vector(1).codes(); !versions.empty())
       version = std::ranges::max(versions);
   }
 

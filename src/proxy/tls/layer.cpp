@@ -14,11 +14,10 @@ void keep_only(std::string& buffer, std::string_view rest) {
 
 }  // namespace
 
-TlsLayer::TlsLayer(Transport& transport, TlsSession session)
-    : transport_(transport), handshake_(std::make_unique<Handshake>(std::move(session))) {}
-
-TlsLayer::TlsLayer(Transport& transport, const TlsContext& server, std::string_view received)
-    : transport_(transport), handshake_(std::make_unique<Handshake>(server)), partial_record_(received) {}
+TlsLayer::TlsLayer(Transport& transport, TlsSession session, std::string_view received)
+    : transport_(transport),
+      handshake_(std::make_unique<Handshake>(std::move(session))),
+      partial_record_(received) {}
 
 Io TlsLayer::shake_hands(std::string& data) {
   std::array<char, kReadBytes> buffer;

@@ -1,4 +1,4 @@
-// TLS between a Stream and its Transport: first the handshake, and then records.
+// TLS between a Stream and its Transport: first OpenSSL's handshake, and then our records.
 #pragma once
 
 #include "proxy/io/transport.hpp"
@@ -8,9 +8,8 @@ namespace seawall::proxy {
 
 class TlsLayer {
  public:
-  TlsLayer(Transport& transport, TlsSession session);
   /// `received` is what has been read from the transport already.
-  TlsLayer(Transport& transport, const TlsContext& server, std::string_view received);
+  TlsLayer(Transport& transport, TlsSession session, std::string_view received = {});
 
   /// Goes as far as it can without waiting. Data that came right behind the handshake is appended to `data`.
   Io shake_hands(std::string& data);
