@@ -11,12 +11,23 @@
 
 namespace seawall {
 
+/// The period to use for work that waits for `round_trip` anyway, and so hardly notices a longer one. It
+/// grows in proportion from 25 ms to 100, but not past 10 ms (journal/batching-by-round-trip.md).
+constexpr Duration stretched(Duration period, Duration round_trip) {
+  const Duration longest = std::clamp<Duration>(10ms, period, 4 * period);
+  return std::clamp<Duration>(period * (round_trip / 1ms) / 25, period, longest);
+}
+
 class Cadence {
  public:
   explicit Cadence(Duration period) : period_(period) {}
 
   /// Call when the work is begun.
-  void beat(Instant now) { next_ = std::clamp(next_, now - kBurst * period_, now) + period_; }
+  void beat(Instant now, Duration round_trip = {}) {
+    const Duration period = stretched(period_, round_trip);
+    next_ = std::clamp(next_, now - kBurst * period, now) + period;
+  }
+  void set_period(Duration period) { period_ = period; }
   /// When it may next begin, which is often in the past.
   [[nodiscard]] Instant next() const { return next_; }
 

@@ -7,24 +7,59 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <condition_variable>
+#include <mutex>
 #include <optional>
-#include <thread>
+#include <set>
 
 namespace seawall {
 namespace {
 
-constexpr Duration kTurnPeriod = 500us;
+/// A turn with this much work has repaid its waking. The limit also keeps a handler that posts itself again
+/// from starving the watches.
+constexpr Duration kFullTurn = 500us;
 
-/// A loop's watches that have had their call in this turn.
-struct Served final : asio::execution_context::service {
+/// What a loop knows of its turns.
+struct Turns final : asio::execution_context::service {
   static inline asio::execution_context::id id;
 
-  explicit Served(asio::execution_context& loop) : service(loop) {}
+  static Turns& of(asio::execution_context& loop) { return asio::use_service<Turns>(loop); }
+  explicit Turns(asio::execution_context& loop) : service(loop) {}
   void shutdown() override { rearms.clear(); }
 
-  std::vector<std::function<void()>> rearms;
-  bool in_turns = false;
+  void note_post() {
+    std::unique_lock lock(mutex);
+    has_post = true;
+    lock.unlock();
+    posted.notify_one();
+  }
+
+  /// Ends early, and returns true, if another thread has posted.
+  bool sleep_until(Instant end) {
+    if (!deadlines.empty()) end = std::min(end, *deadlines.begin());
+    if (end <= Clock::now()) return false;
+    std::unique_lock lock(mutex);
+    return posted.wait_until(lock, end, [this] { return std::exchange(has_post, false); });
+  }
+
+  bool is_running = false;
+  Duration round_trip{};
+  std::vector<std::function<void()>> rearms;  ///< Of the watches that have had their call in this turn.
+  Instant first_call;                         ///< Of one of those.
+  std::set<Instant> deadlines;
+
+  std::mutex mutex;
+  std::condition_variable posted;
+  bool has_post = false;
 };
+
+/// Returns whether the loop may sleep: it did all that was ready in less than a full turn.
+bool run_ready(Loop& loop, Instant began) {
+  while (Clock::now() - began < kFullTurn) {
+    if (loop.poll_one() == 0) return !loop.stopped();
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -79,15 +114,13 @@ void Batcher::request() {
 
 void Batcher::run() {
   requested_ = false;
-  cadence_.beat(Clock::now());
+  cadence_.beat(Clock::now(), Turns::of(loop_).round_trip);
   work_();
 }
 
 struct ReadWatch::State : std::enable_shared_from_this<State> {
   State(Loop& loop, int fd, std::function<void()> callback)
-      : served(asio::use_service<Served>(static_cast<asio::execution_context&>(loop))),
-        descriptor(loop, fd),
-        on_readable(std::move(callback)) {}
+      : turns(Turns::of(loop)), descriptor(loop, fd), on_readable(std::move(callback)) {}
 
   // Each wait re-arms epoll, so a callback may leave data unread and be called again.
   void wait() {
@@ -95,13 +128,14 @@ struct ReadWatch::State : std::enable_shared_from_this<State> {
     descriptor.async_wait(asio::posix::descriptor_base::wait_read,
                           [self = shared_from_this()](const boost::system::error_code& error) {
                             if (error || !self->descriptor.is_open()) return;
+                            if (self->turns.rearms.empty()) self->turns.first_call = Clock::now();
                             self->on_readable();
-                            if (!self->served.in_turns) return self->wait();
-                            self->served.rearms.emplace_back([self] { self->wait(); });
+                            if (!self->turns.is_running) return self->wait();
+                            self->turns.rearms.emplace_back([self] { self->wait(); });
                           });
   }
 
-  Served& served;
+  Turns& turns;
   asio::posix::stream_descriptor descriptor;
   std::function<void()> on_readable;
 };
@@ -115,26 +149,37 @@ ReadWatch::~ReadWatch() {
   state_->descriptor.release();
 }
 
-void run_in_turns(Loop& loop) {
-  Served& served = asio::use_service<Served>(static_cast<asio::execution_context&>(loop));
-  const absl::Cleanup leave = [&] { served.in_turns = false; };
-  served.in_turns = true;
+void run_in_turns(Loop& loop, Duration period) {
+  Turns& turns = Turns::of(loop);
+  const absl::Cleanup leave = [&] { turns.is_running = false; };
+  turns.is_running = true;
   const auto even_with_every_watch_served = asio::make_work_guard(loop);
-  Cadence turns(kTurnPeriod);
+  Cadence cadence(period);
   while (loop.run_one() > 0) {
     const Instant began = Clock::now();
-    // The limit keeps a handler that posts itself again from starving the watches.
-    while (Clock::now() - began < kTurnPeriod && loop.poll_one() > 0) continue;
-    if (served.rearms.empty()) continue;
-    turns.beat(began);
-    std::this_thread::sleep_until(turns.next());
-    for (const auto& rearm : served.rearms) rearm();
-    served.rearms.clear();
+    turns.deadlines.erase(turns.deadlines.begin(), turns.deadlines.lower_bound(began - kFullTurn));
+    bool may_sleep = run_ready(loop, began);
+    if (turns.rearms.empty()) continue;
+    may_sleep &= Clock::now() - turns.first_call < kFullTurn;
+    cadence.beat(turns.first_call, turns.round_trip);
+    while (may_sleep && turns.sleep_until(cadence.next())) may_sleep = run_ready(loop, Clock::now());
+    for (const auto& rearm : turns.rearms) rearm();
+    turns.rearms.clear();
   }
+}
+
+void hurry(Loop& loop, Instant deadline) {
+  if (Turns& turns = Turns::of(loop); turns.is_running)
+    turns.deadlines.insert(std::max(deadline, Clock::now()));
+}
+
+void set_round_trip(Loop& loop, Duration round_trip) {
+  Turns::of(loop).round_trip = round_trip;
 }
 
 void post(Loop& loop, std::function<void()> work) {
   asio::post(loop, std::move(work));
+  if (!loop.get_executor().running_in_this_thread()) Turns::of(loop).note_post();
 }
 
 }  // namespace seawall

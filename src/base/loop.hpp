@@ -58,12 +58,13 @@ class Lifetime {
 };
 
 /// Calls back once for any number of requests: when the loop has done what is ready or, under load, once a
-/// period.
+/// period, which the loop's round trip stretches.
 class Batcher {
  public:
   Batcher(Loop& loop, Duration period, std::function<void()> work);
 
   void request();
+  void set_period(Duration period) { cadence_.set_period(period); }
 
  private:
   void run();
@@ -89,12 +90,23 @@ class ReadWatch {
   std::shared_ptr<State> state_;
 };
 
-/// Runs the loop until it is stopped. Each ReadWatch calls back once a turn, and under load the loop sleeps
-/// between turns, for up to half a millisecond, where no arrival can wake it. So a callback should take all
-/// that is waiting, or about a millisecond's work.
-void run_in_turns(Loop& loop);
+/// For a thread that a request crosses several times.
+constexpr Duration kShortTurn = 500us;
+/// For one that it crosses once at most.
+constexpr Duration kLongTurn = 2ms;
 
-/// Runs `work` on the loop, after what is already queued. Any thread may call it.
+/// Runs the loop until it is stopped. Each ReadWatch calls back once a turn. Under load, a turn that had
+/// little to do is followed by sleep for the rest of the period, which the loop's round trip stretches. No
+/// arrival or timer ends that sleep, so a callback should take all that is waiting, or about a millisecond's
+/// work.
+void run_in_turns(Loop& loop, Duration period = kShortTurn);
+/// Has a turn begin by then, for work that a sleep would slow down. Call it on the loop.
+void hurry(Loop& loop, Instant deadline);
+/// How long the loop's work waits for the network anyway. Call it on the loop.
+void set_round_trip(Loop& loop, Duration round_trip);
+
+/// Runs `work` on the loop, after what is already queued, and without waiting for a turn. Any thread may call
+/// it.
 void post(Loop& loop, std::function<void()> work);
 
 }  // namespace seawall

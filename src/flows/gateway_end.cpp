@@ -8,11 +8,7 @@ class GatewayEnd::Parts {
  public:
   Parts(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, const Path& state)
       : logic(mesh, config, state.empty() ? state : state / "flows.log", Clock::now()),
-        publish_(loop,
-                 [this](Instant now) {
-                   last_published_ = now;
-                   logic.shards().publish();
-                 }),
+        publish_(loop, {}, [this] { logic.shards().publish(); }),
         ticker_(loop, GatewayLogic::kTickPeriod, [this](Instant now) { logic.tick(now); }) {
     mesh.on_session([this](const mesh::Peer& peer) { logic.handle_session(peer, Clock::now()); });
     mesh.on_lane([this](const mesh::Peer& peer) { logic.shards().handle_lane(peer); });
@@ -20,16 +16,16 @@ class GatewayEnd::Parts {
       logic.handle_directory(from, payload, Clock::now());
     });
     mesh.on_receive(mesh::Topic::flows, [this](const mesh::Peer& from, ByteView payload) {
-      if (logic.shards().handle_report(from, payload))
-        publish_.set_no_later_than(last_published_ + logic.publisher().gathering_time());
+      if (!logic.shards().handle_report(from, payload)) return;
+      publish_.set_period(logic.publisher().gathering_time());
+      publish_.request();
     });
   }
 
   GatewayLogic logic;
 
  private:
-  Instant last_published_;
-  Timer publish_;
+  Batcher publish_;
   Ticker ticker_;
 };
 

@@ -27,7 +27,7 @@ VoterLane::VoterLane(mesh::LaneAccess access, const Path& directory, bool has_co
   });
   thread_ = std::jthread([this] {
     pthread_setname_np(pthread_self(), "ledger-network");
-    run_in_turns(*loop_);
+    run_in_turns(*loop_, kLongTurn);
   });
 }
 

@@ -129,6 +129,7 @@ std::optional<Instant> Channel::flush(Instant now, const SendControl& send) {
     if (due) next = std::min(*due, next.value_or(*due));
   };
   bool has_sent = false;
+  is_pacing_ = false;
   for (auto& [topic, sender] : senders_) {
     if (sender.backlog_bytes() == 0) continue;
     const auto due = sender.poll(now, peer_, [&](std::uint64_t number, Instant stamp, ByteView bytes) {
@@ -137,6 +138,7 @@ std::optional<Instant> Channel::flush(Instant now, const SendControl& send) {
       send(wire::Control::segment, wire::view(header), bytes);
     });
     return_by(due);
+    is_pacing_ |= sender.is_pacing();
   }
   // Right behind a short segment, an ack crosses the kernel in the same train.
   for (auto& [topic, receiver] : receivers_) {

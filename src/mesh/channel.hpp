@@ -22,6 +22,7 @@ class Channel {
 
   /// The peer broke the format, or has let too much pile up.
   [[nodiscard]] bool is_broken() const { return broken_; }
+  [[nodiscard]] bool is_pacing() const { return is_pacing_; }
   [[nodiscard]] const ReplayWindow& received() const { return received_; }
 
   ByteView seal(std::uint8_t topic, ByteView header, ByteView body, PacketBuffer& out);
@@ -54,6 +55,7 @@ class Channel {
   std::map<Topic, StreamReceiver> receivers_;
   Bytes bundle_;
   bool broken_ = false;
+  bool is_pacing_ = false;  // some stream was, at the last flush
   ReplayWindow received_;
   ReplayWindow bundles_;
 };

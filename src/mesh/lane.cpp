@@ -234,6 +234,7 @@ std::optional<Instant> Lane::poll(Instant now) {
         remote->next_flush > now ? remote->next_flush : remote->channel->flush(now, sender_for(*remote));
     remote->next_flush = due.value_or(Instant());
     return_by(due);
+    if (due && remote->channel->is_pacing()) shell_.hurry(*due);
     if (remote->channel->is_broken()) broken = remote->session;
     remote->is_busy = due || remote->channel->is_broken();
     return !remote->is_busy;

@@ -15,6 +15,8 @@ class Lane final : public Mesh {
   struct Shell {
     std::function<void(const Endpoint& to, ByteView packet)> transmit;
     std::function<void()> request_poll;
+    /// The poll that is due then must not be late, since a stream would lose speed.
+    std::function<void(Instant)> hurry = [](Instant) {};
   };
 
   /// What the main lane leaves to its Transport.

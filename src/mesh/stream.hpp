@@ -37,6 +37,8 @@ class StreamSender {
   std::optional<Instant> poll(Instant now, const Peer& peer, const Emit& emit);
 
   [[nodiscard]] size_t backlog_bytes() const { return backlog_bytes_; }
+  /// Whether it has more to send, and has used up its burst.
+  [[nodiscard]] bool is_pacing() const { return backlog_bytes_ > 0 && pacing_credit_ < 1; }
 
  private:
   enum class State : std::uint8_t { waiting, in_flight, confirmed };

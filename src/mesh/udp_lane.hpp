@@ -8,7 +8,7 @@
 
 namespace seawall::mesh {
 
-/// Joins a lane to its socket and its loop.
+/// Joins a lane to its socket and its loop, and tells the loop how far away the gateways are.
 class UdpShell {
  public:
   using Poll = std::function<std::optional<Instant>(Instant now)>;
@@ -31,6 +31,7 @@ class UdpShell {
   Timer timer_;
   ReadWatch watch_;
   Lifetime lifetime_;
+  Instant next_survey_;
   bool poll_is_coming_ = false;
 };
 

@@ -369,7 +369,7 @@ void Node::run() {
   spdlog::info("{}{} {} of {} is running, version {}",
                parts_->profile.is_understudy ? "the understudy of " : "", to_string(self().role), self().name,
                config().name, version());
-  run_in_turns(parts_->loop);
+  run_in_turns(parts_->loop, self().role == Role::controller ? kShortTurn : kLongTurn);
 }
 
 void Node::stop() {

@@ -54,6 +54,7 @@ class SiteEnd::Shell {
   void work(Instant now) {
     logic_.work(now);
     timer_.set(logic_.next_due());
+    hurry(node_.loop(), logic_.next_due());
     const bool leased = logic_.lease_until() > now;
     if (leased == std::exchange(leased_, leased)) return;
     lapses_ += leased ? 0 : 1;
