@@ -102,8 +102,28 @@ size_t Channel::backlog_bytes(Topic topic) const {
   return sender == senders_.end() ? 0 : sender->second.backlog_bytes();
 }
 
-void Channel::on_segment(ByteView payload, const std::function<void(Topic, ByteView)>& deliver) {
-  const auto header = wire::take<wire::Segment>(payload);
+void Channel::send_segment(wire::Segment header, ByteView bytes, const SendControl& send) {
+  const auto receiver = receivers_.find(static_cast<Topic>(header.topic));
+  // On a lossy path an ack needs copies of its own.
+  if (receiver == receivers_.end() || !receiver->second.owes_short_ack() || copies_for(peer_.loss) > 1 ||
+      bytes.size() + sizeof(wire::Ack) > kSegmentBytes)
+    return send(wire::Control::segment, wire::view(header), bytes);
+  struct {
+    wire::Segment segment;
+    wire::Ack ack;
+  } both{header, receiver->second.take_ack(Instant(Duration(header.sent_ns))).first};
+  both.ack.topic = header.topic;
+  both.segment.topic |= wire::Segment::kHasAck;
+  send(wire::Control::segment, wire::view(both), bytes);
+}
+
+void Channel::on_segment(ByteView payload, Instant now, const std::function<void(Topic, ByteView)>& deliver) {
+  auto header = wire::take<wire::Segment>(payload);
+  if (header && (header->topic & wire::Segment::kHasAck) != 0 && payload.size() >= sizeof(wire::Ack)) {
+    header->topic ^= wire::Segment::kHasAck;
+    on_ack(payload.first(sizeof(wire::Ack)), now);
+    payload = payload.subspan(sizeof(wire::Ack));
+  }
   broken_ |= !header || header->topic >= kTopicLimit;
   if (broken_) return;
   const auto topic = static_cast<Topic>(header->topic);
@@ -128,23 +148,19 @@ std::optional<Instant> Channel::flush(Instant now, const SendControl& send) {
   const auto return_by = [&](std::optional<Instant> due) {
     if (due) next = std::min(*due, next.value_or(*due));
   };
-  bool has_sent = false;
   is_pacing_ = false;
   for (auto& [topic, sender] : senders_) {
     if (sender.backlog_bytes() == 0) continue;
     const auto due = sender.poll(now, peer_, [&](std::uint64_t number, Instant stamp, ByteView bytes) {
       const wire::Segment header{static_cast<std::uint8_t>(topic), number, stamp.time_since_epoch().count()};
-      has_sent = true;
-      send(wire::Control::segment, wire::view(header), bytes);
+      send_segment(header, bytes, send);
     });
     return_by(due);
     is_pacing_ |= sender.is_pacing();
   }
-  // Right behind a short segment, an ack crosses the kernel in the same train.
   for (auto& [topic, receiver] : receivers_) {
-    const bool expects_reply = is_replied_to(topic);
-    const auto due = receiver.ack_due(peer_, expects_reply, now);
-    if (!due || (*due > now && !(expects_reply && has_sent))) {
+    const auto due = receiver.ack_due(peer_, is_replied_to(topic), now);
+    if (!due || *due > now) {
       return_by(due);
       continue;
     }

@@ -36,13 +36,14 @@ class Channel {
   void on_bundle(ByteView payload, const std::function<void(ByteView)>& deliver);
   void queue_message(Topic topic, ByteView message);
   [[nodiscard]] size_t backlog_bytes(Topic topic) const;
-  void on_segment(ByteView payload, const std::function<void(Topic, ByteView)>& deliver);
+  void on_segment(ByteView payload, Instant now, const std::function<void(Topic, ByteView)>& deliver);
   void on_ack(ByteView payload, Instant now);
   /// Sends the bundle, acks and segments that are due, and returns when more will be.
   std::optional<Instant> flush(Instant now, const SendControl& send);
 
  private:
   void send_bundle(const SendControl& send);
+  void send_segment(wire::Segment header, ByteView bytes, const SendControl& send);
 
   wire::SealedHeader header_;  // of the next packet
   const Peer& peer_;

@@ -164,7 +164,7 @@ void Lane::dispatch(Remote& from, Via via, ByteView plain, Instant now) {
     case Code::ping:
       return;
     case Code::segment:
-      channel.on_segment(payload, [&](Topic topic, ByteView message) { deliver(from, topic, message); });
+      channel.on_segment(payload, now, [&](Topic topic, ByteView message) { deliver(from, topic, message); });
       return mark_busy(from);
     case Code::ack:
       channel.on_ack(payload, now);

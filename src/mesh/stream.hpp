@@ -94,6 +94,8 @@ class StreamReceiver {
   /// few, since each costs both ends a packet.
   /// If `expects_reply`, it waits a period for a segment to leave with.
   [[nodiscard]] std::optional<Instant> ack_due(const Peer& peer, bool expects_reply, Instant now);
+  /// Whether one is owed that has no bitmap, and so can ride in a segment.
+  [[nodiscard]] bool owes_short_ack() const { return echo_ns_ && early_.empty(); }
   /// The ack and its bitmap.
   std::pair<wire::Ack, Bytes> take_ack(Instant now);
 

@@ -87,6 +87,9 @@ struct Ping {
 
 /// Followed by the next bytes of a topic's messages, each of which begins with its length as a U32.
 struct Segment {
+  /// Added to the topic if an Ack, with no bitmap, comes before those bytes.
+  static constexpr std::uint8_t kHasAck = 0x80;
+
   std::uint8_t topic = 0;
   U64 number;
   U64 sent_ns;

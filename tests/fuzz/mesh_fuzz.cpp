@@ -29,7 +29,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
           path.on_ping(*ping, now);
         break;
       case 1:
-        channel.on_segment(payload, [](mesh::Topic, ByteView) {});
+        channel.on_segment(payload, now, [](mesh::Topic, ByteView) {});
         break;
       case 2:
         channel.on_ack(payload, now);

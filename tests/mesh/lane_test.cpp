@@ -66,6 +66,20 @@ TEST_F(LaneTest, EachLaneGetsWhatIsItsOwnAndKnowsFromWhom) {
   EXPECT_EQ(shard->backlog_bytes(kVoter, Topic::ledger), 0);
 }
 
+TEST_F(LaneTest, BatchesAndTheirRepliesCarryEachOthersAcks) {
+  size_t packets = 0;
+  network.tap = [&](const auto& packet) { packets += packet.bytes[wire::kLaneOffset] != 0 ? 1 : 0; };
+  for (int i = 0; i < 100; ++i) {
+    far_shard->send_message(kVoter, Topic::ledger, as_bytes("batch"));
+    voter->send_message({far_shard->self(), far_shard->lane()}, Topic::ledger, as_bytes("reply"));
+    network.run_for(8ms);
+  }
+  network.run_for(200ms);
+  EXPECT_THAT(inboxes[kVoter], testing::AllOf(testing::SizeIs(100), testing::Each("batch")));
+  EXPECT_EQ(far_shard->backlog_bytes(kVoter, Topic::ledger), 0);
+  EXPECT_LE(packets, 206);
+}
+
 TEST_F(LaneTest, IdleLanesNeitherSendNorWakeAndStillSeeAPeerFallSilent) {
   network.run_for(100ms);
   network.lane_polls = 0;
