@@ -67,7 +67,10 @@ bool VoterLane::take_up(const Roster& roster) {
 void VoterLane::receive(const mesh::Peer& from, std::string_view bytes) {
   const auto envelope = unwrap(bytes);
   if (!envelope || (from.role != config::Role::gateway && from.role != config::Role::controller)) return;
-  if (envelope->kind != Kind::roster) return voter_.deliver(alias_of(from.address()), bytes);
+  if (envelope->kind != Kind::roster) {
+    voter_.add(alias_of(from.address()), bytes);
+    return waker_.request();
+  }
   if (const auto roster = parse<Roster>(envelope->body); roster && take_up(*roster))
     handlers_.on_roster(*roster);
 }

@@ -48,6 +48,7 @@ class VoterLane {
   std::map<mesh::Address, NodeId> aliases_;
   std::vector<mesh::Address> owners_;
   VoterThread voter_;
+  Batcher waker_{*loop_, {}, [this] { voter_.wake(); }};  ///< Once a turn, which so paces the commits.
   std::jthread thread_;
 };
 

@@ -32,12 +32,14 @@ VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, co
       settings_(settings),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-void VoterThread::deliver(NodeId from, std::string_view message) {
-  std::unique_lock lock(mutex_);
-  const bool was_empty = inbox_.empty();
+void VoterThread::add(NodeId from, std::string_view message) {
+  const std::lock_guard lock(mutex_);
   inbox_.add({from, message});
-  lock.unlock();
-  if (was_empty) arrived_.notify_one();
+}
+
+void VoterThread::deliver(NodeId from, std::string_view message) {
+  add(from, message);
+  wake();
 }
 
 void VoterThread::configure(config::LedgerSettings settings, ReceiptNeed need) {

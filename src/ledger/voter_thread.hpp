@@ -33,6 +33,10 @@ class VoterThread {
   VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
               std::function<void(Letters)> send, BookmarkFile bookmark = {});
 
+  /// The message may wait for wake(), so that those which come together make one commit.
+  void add(NodeId from, std::string_view message);
+  void wake() { arrived_.notify_one(); }
+  /// Does both.
   void deliver(NodeId from, std::string_view message);
   void configure(config::LedgerSettings settings, ReceiptNeed need);
   [[nodiscard]] Status status() const;
