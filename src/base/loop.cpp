@@ -15,9 +15,11 @@
 namespace seawall {
 namespace {
 
-/// A turn with this much work has repaid its waking. The limit also keeps a handler that posts itself again
-/// from starving the watches.
+/// A turn this long may have left work undone, so no sleep follows it. The limit also keeps a handler that
+/// posts itself again from starving the watches.
 constexpr Duration kFullTurn = 500us;
+/// A waking costs about a twentieth of this, so gathering more would gain little.
+constexpr Duration kEnoughWork = 1ms;
 
 /// What a loop knows of its turns.
 struct Turns final : asio::execution_context::service {
@@ -155,13 +157,19 @@ void run_in_turns(Loop& loop, Duration period) {
   turns.is_running = true;
   const auto even_with_every_watch_served = asio::make_work_guard(loop);
   Cadence cadence(period);
+  Instant last_turn = Clock::now();
   while (loop.run_one() > 0) {
     const Instant began = Clock::now();
     turns.deadlines.erase(turns.deadlines.begin(), turns.deadlines.lower_bound(began - kFullTurn));
     bool may_sleep = run_ready(loop, began);
     if (turns.rearms.empty()) continue;
-    may_sleep &= Clock::now() - turns.first_call < kFullTurn;
-    cadence.beat(turns.first_call, turns.round_trip);
+    const Duration work = Clock::now() - turns.first_call;
+    const Duration gathered_in =
+        std::min<Duration>(turns.first_call - std::exchange(last_turn, turns.first_call), 1s);
+    const Duration for_enough = gathered_in / (work / 1us + 1) * (kEnoughWork / 1us);
+    cadence.set_period(std::clamp(for_enough, period, stretched(period, turns.round_trip)));
+    cadence.beat(turns.first_call);
+    may_sleep &= work < kFullTurn;
     while (may_sleep && turns.sleep_until(cadence.next())) may_sleep = run_ready(loop, Clock::now());
     for (const auto& rearm : turns.rearms) rearm();
     turns.rearms.clear();
