@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "proxy/tls/hello_reader.hpp"
+#include "proxy/tls/resumption.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -101,6 +102,20 @@ Handshake::Step Handshake::advance(std::string_view& bytes, std::string& out) {
   if (SSL_get_error(session_.get(), result) == SSL_ERROR_WANT_READ) return Step::needs_input;
   ERR_clear_error();
   return Step::failed;
+}
+
+bool Handshake::awaits_ticket(std::string_view bytes) {
+  if (Resumption::keep(session_.get())) return false;
+  std::string never_sent;  // Records has the keys now
+  input_ = &bytes;
+  output_ = &never_sent;
+  char data = 0;
+  ERR_clear_error();
+  const int error = SSL_get_error(session_.get(), SSL_read(session_.get(), &data, 1));
+  ERR_clear_error();
+  input_ = nullptr;
+  output_ = nullptr;
+  return !Resumption::keep(session_.get()) && error == SSL_ERROR_WANT_READ;
 }
 
 bool Handshake::settle() {

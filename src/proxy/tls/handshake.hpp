@@ -28,6 +28,8 @@ class Handshake {
   [[nodiscard]] const Records::Terms& terms() const { return terms_; }
   [[nodiscard]] const Records::Secrets& secrets() const { return secrets_; }
   [[nodiscard]] std::unique_ptr<CertifiedClient> client() const;
+  /// TLS 1.3's tickets come after the handshake, so a client shows it what arrives for as long as this says.
+  [[nodiscard]] bool awaits_ticket(std::string_view bytes);
   /// Empty if the client named none.
   [[nodiscard]] const std::string& server_name() const { return server_name_; }
   [[nodiscard]] const Ja4& fingerprint() const { return fingerprint_; }

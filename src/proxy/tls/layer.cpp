@@ -21,7 +21,7 @@ TlsLayer::TlsLayer(Transport& transport, TlsSession session, std::string_view re
 
 Io TlsLayer::shake_hands(std::string& data) {
   std::array<char, kReadBytes> buffer;
-  while (handshake_) {
+  while (!records_) {
     const std::string received = std::exchange(partial_record_, {});
     size_t count = 0;
     const Io result = received.empty() ? transport_.read(buffer, count) : Io::done;
@@ -32,7 +32,6 @@ Io TlsLayer::shake_hands(std::string& data) {
       client_ = handshake_->client();
       server_name_ = handshake_->server_name();
       fingerprint_ = handshake_->fingerprint();
-      handshake_.reset();
       open_records(bytes, data);
       if (!records_->terms().is_server || !records_->terms().is_tls13) break;
       // All that is unsent is a session ticket, which goes with the first answer. Sent sooner and never
@@ -47,6 +46,7 @@ Io TlsLayer::shake_hands(std::string& data) {
 }
 
 void TlsLayer::open_records(std::string_view bytes, std::string& data) {
+  if (handshake_ && !handshake_->awaits_ticket(bytes)) handshake_.reset();
   if (!partial_record_.empty()) bytes = partial_record_.append(bytes);
   records_->receive(bytes, data, unsent_);
   keep_only(partial_record_, bytes);

@@ -200,7 +200,7 @@ void Records::on_alert(std::string_view alert) {
   }
 }
 
-// KeyUpdate is obeyed. Tickets are skipped, since the gateway resumes no session with an application. So is a
+// KeyUpdate is obeyed. Tickets are skipped, since Handshake reads the one that is wanted. So is a
 // wish to renegotiate, which gets a warning.
 void Records::on_handshake(std::string_view bytes, std::string& out) {
   constexpr std::uint32_t kLengthMask = 0xff'ffff;

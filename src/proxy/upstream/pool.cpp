@@ -1,5 +1,7 @@
 #include "proxy/upstream/pool.hpp"
 
+#include <netinet/in.h>
+
 #include <boost/asio/ip/tcp.hpp>
 #include <tuple>
 
@@ -17,16 +19,26 @@ constexpr Duration kAvoidAfterFailure = 2s;
 /// The news of a backlog is repeated within this, for as long as it lasts.
 constexpr Duration kBacklogNews = 250ms;
 constexpr size_t kMaxAttempts = 3;
+/// A round trip to the application, and one retransmission.
+constexpr Duration kWaitForReset = 500ms;
+
+/// Linux tries every even port before an odd one, so connect() takes 20 times as long once half are in use.
+/// From 6.8 on it takes the next free one for a socket with a range of its own. This range narrows nothing.
+void use_any_port(const UniqueFd& fd) {
+  constexpr int kLocalPortRange = 51;  // IP_LOCAL_PORT_RANGE, which the C library's headers lack
+  constexpr std::uint32_t kAllPorts = 0xffff'0001;
+  setsockopt(fd.get(), IPPROTO_IP, kLocalPortRange, &kAllPorts, sizeof kAllPorts);
+}
 
 }  // namespace
 
-Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
-                                         const TlsContext* tls, Instant deadline) {
+Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint, TlsSession tls,
+                                         Instant deadline) {
   const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(endpoint);
   UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  use_any_port(fd);
   if (!fd || (connect(fd.get(), peer.data(), peer.size()) != 0 && errno != EINPROGRESS)) co_return nullptr;
-  auto stream =
-      std::make_unique<Stream>(poller, std::move(fd), tls != nullptr ? tls->new_session() : nullptr);
+  auto stream = std::make_unique<Stream>(poller, std::move(fd), std::move(tls));
   stream->attach(&fiber);
   if (co_await stream->handshake(deadline) != Io::done) co_return nullptr;
   co_return stream;
@@ -58,6 +70,21 @@ void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeo
   member_.resting.push_back({std::move(link_), Clock::now(), answered + rest});
 }
 
+// A FIN alone proves nothing, since a server can half-close and read on. Only a reset that follows a FIN
+// leaves EPIPE behind.
+Task<bool> Pool::Lease::was_closed_before(Fiber& fiber) {
+  if (!stream().is_closing()) co_return false;
+  const Instant deadline = Clock::now() + kWaitForReset;
+  member_.resting.clear();  // which may be about to be closed too
+  while (!stream().was_reset()) {
+    if (!co_await fiber.wait(deadline)) co_return false;
+  }
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(stream().socket(), SOL_SOCKET, SO_ERROR, &error, &size);
+  co_return error == EPIPE;
+}
+
 Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
            size_t max_connections, bool expects_continue)
     : poller_(poller),
@@ -68,10 +95,19 @@ Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional
   for (size_t i = 0; i < endpoints.size(); ++i) members_[i].endpoint = endpoints[i];
 }
 
+void Pool::deal_turns(Instant now) {
+  double best = 1;
+  for (const Member& member : members_) {
+    if (member.health == Health::well && now >= member.avoid_until)
+      best = std::min(best, member.failures.value());
+  }
+  for (Member& member : members_) member.failures.earn_turn(best, members_.size());
+}
+
 Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried) {
   const auto rank = [&](const Member& member) {
     return std::tuple(std::ranges::count(tried, &member), member.health, now < member.avoid_until,
-                      member.busy);
+                      !member.failures.has_turn(), member.busy);
   };
   Member* best = &members_[++turn_ % members_.size()];
   for (Member& member : members_) {
@@ -97,10 +133,11 @@ Pool::Link Pool::take_resting(Member& member, Instant now) {
     if (last.link.stream->is_quiet()) {
       member.body_reuse.on_alive(last.link.opened, now);
       if (last.link.had_body && !member.body_reuse.is_allowed(now)) continue;
+      last.link.is_reused = true;
       return std::move(last.link);
     }
-    member.keeps_connections = false;  // and the others may be about to be closed too
-    member.resting.clear();
+    member.keeps_connections = last.link.is_reused;  // which one that closes after each answer never is
+    member.resting.clear();                          // the others may be about to be closed too
   }
   return {};
 }
@@ -109,7 +146,9 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
   std::vector<const Member*> tried;
   while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
     const Instant now = Clock::now();
+    if (tried.empty()) deal_turns(now);
     Member& member = choose(now, tried);
+    member.failures.take_turn();
     if (member.health == Health::barred) co_return;
     Link link = take_resting(member, now);
     if (!link.stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
@@ -120,7 +159,8 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
       const Duration attempt = (deadline - now) / std::min<std::int64_t>(rivals, kMaxAttempts - tried.size());
       const Lease while_connecting(*this, member, {});
       link.opened = now;
-      link.stream = co_await connect_to(poller_, fiber, member.endpoint, tls_ ? &*tls_ : nullptr,
+      link.stream = co_await connect_to(poller_, fiber, member.endpoint,
+                                        tls_ ? member.resumption.offer(tls_->new_session()) : nullptr,
                                         now + std::max(attempt, kShortestAttempt));
     }
     if (link.stream) {

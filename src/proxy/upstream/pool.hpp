@@ -1,9 +1,10 @@
 // One service's applications, and a shard's connections to them.
 //
-// A request that is written to a connection just as the application closes it has an unknown outcome, and is
-// never resent. So a connection rests for at most a second, which is less than servers' idle timeouts, and is
-// checked again at the moment it is taken. Some servers close after every answer without saying so, so none
-// is reused until one has stayed open for a while. After a request with a body, BodyReuse decides too.
+// A request that is written to a connection just as the application closes it has an unknown outcome, unless
+// Lease::was_closed_before() shows otherwise. So a connection rests for at most a second, which is less than
+// servers' idle timeouts, and is checked again at the moment it is taken. Some servers close after every
+// answer without saying so, so none is reused until one has stayed open for a while. After a request with a
+// body, BodyReuse decides too.
 //
 // Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
 // close the kernel would go on sending a request that had been given up.
@@ -17,6 +18,8 @@
 
 #include "base/address.hpp"
 #include "proxy/io/stream.hpp"
+#include "proxy/tls/resumption.hpp"
+#include "proxy/upstream/failure_rate.hpp"
 #include "proxy/worker.pb.h"
 #include "proxy/worker/body_reuse.hpp"
 
@@ -27,14 +30,15 @@ constexpr Duration kTimeToConnect = 1500ms;
 
 /// Opens a connection for `fiber`. Null if that fails by `deadline`, which leaves no doubt that nothing was
 /// sent.
-Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint,
-                                         const TlsContext* tls, Instant deadline);
+Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint, TlsSession tls,
+                                         Instant deadline);
 
 class Pool {
   struct Member;
   struct Link {
     std::unique_ptr<Stream> stream;
     Instant opened;
+    bool is_reused = false;
     bool had_body = false;  // with its last request
   };
 
@@ -49,6 +53,8 @@ class Pool {
     Lease& operator=(Lease&&) = delete;
     ~Lease();
 
+    /// Until it is given back.
+    [[nodiscard]] bool has_stream() const { return link_.stream != nullptr; }
     Stream& stream() { return *link_.stream; }
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
     /// Call it at an answer's final head. Returns false if the connection will be closed for having had a
@@ -57,6 +63,11 @@ class Pool {
     /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
     /// Keep-Alive field says, if anything.
     void give_back(Instant answered, std::optional<Duration> idle_timeout);
+    void count_outcome(bool has_failed) { member_.failures.count(has_failed); }
+    [[nodiscard]] bool is_reused() const { return link_.is_reused; }
+    /// Whether the application closed in order, and its host then met what was sent with a reset. If it has
+    /// acknowledged none of a request by then, no program has read that request.
+    Task<bool> was_closed_before(Fiber& fiber);
 
    private:
     Pool& pool_;
@@ -101,12 +112,15 @@ class Pool {
     bool keeps_connections = false;
     bool is_retired = false;
     BodyReuse body_reuse;
+    FailureRate failures;
+    Resumption resumption;
     Instant owes_close_until;
     Instant avoid_until;
     size_t busy = 0;
     std::deque<Resting> resting;  // the newest is last, and is taken first
   };
 
+  void deal_turns(Instant now);
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   static void end_trial(Member& member, Instant now);
   static Link take_resting(Member& member, Instant now);
