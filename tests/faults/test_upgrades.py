@@ -1,9 +1,12 @@
 """What each release stored opens whole. `released/` has the disks of a mesh that ran that release.
 
 To add one: PYTEST_ADDOPTS="-o python_functions=record" SEAWALL_BIN=/its/bin tests/faults/run test_upgrades.py::record
+To time an upgrade: PYTEST_ADDOPTS="-o python_functions=measure" OLD_SEAWALL=/its/bin/seawall tests/faults/run test_upgrades.py
 """
 import json
+import os
 import time
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -11,7 +14,7 @@ import pytest
 from rig.client import ANONYMOUS
 from rig.mesh import Mesh
 from rig.network import link
-from rig.shell import require, sh, until
+from rig.shell import BIN, background, now, require, sh, together, until
 
 RELEASED = Path(__file__).parent / "released"
 VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
@@ -43,6 +46,44 @@ def record():
         mesh.stop(name)
     version = mesh.must("--version").split()[1]
     sh(f"tar --sparse -cJf {RELEASED}/{version}.tar.xz profiles state-* answers.json rules.txt plan.json")
+
+
+def measure_downtime():
+    """Follows the changelog's steps while 50 payments a second arrive, each on a new connection."""
+    mesh = make_mesh()
+    mesh.program = os.environ["OLD_SEAWALL"]
+    mesh.up()
+    first = mesh.pay(PAID)
+    idle = [mesh.client() for _ in range(30)]
+    require(all(client.ask().status == 200 for client in idle), "the old mesh does not serve")
+    served = []
+
+    def pay(n):
+        if mesh.ask(key=f"live-{n}", timeout=1).status == 200:
+            served.append(now())
+
+    def keep_paying(since):
+        for n in range(50 * 900):
+            time.sleep(max(0, since + n / 50 - now()))
+            background(pay, n)
+    background(keep_paying, now())
+    mesh.program = BIN / "seawall"
+    mesh.init()
+    together(mesh.install, mesh.nodes())
+    time.sleep(3)
+    began = now()
+    for names in (list(mesh.sites), mesh.gateways(), mesh.controllers):
+        together(mesh.stop, names)
+        print(f"{now() - began:.1f} s: stopped", *names)
+    mesh.start(*mesh.nodes())
+    mesh.await_service()
+    time.sleep(5)
+    gap, back = max((later - earlier, later) for earlier, later in zip(served, served[1:]))
+    print(f"{back - began:.1f} s: a payment is served, after {gap:.1f} s without;",
+          f"{(served[-1] - served[0]) - len(served) / 50:.1f} s worth of payments failed in all")
+    mesh.pay(PAID)
+    assert {answer.status for answer in first} == {200}
+    assert max(Counter(receipt.key for receipt in mesh.receipts if receipt.key).values()) == 1
 
 
 def steering_of(mesh):
