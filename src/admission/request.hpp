@@ -77,8 +77,8 @@ using OnDecision = std::function<void(Decision)>;
 struct Conditions {
   /// In the order of MeshConfig::services. A service beyond its end is healthy.
   std::vector<bool> healthy;
-  /// The connections to one service's applications that it has descriptors for.
-  double places = HUGE_VAL;
+  /// Likewise, the connections to each service's applications that it has descriptors and ports for.
+  std::vector<double> places;
   bool withdrawn = false;  ///< It wants no clients, whatever its load.
   bool draining = false;
   bool takes_guests = true;

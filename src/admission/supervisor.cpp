@@ -200,7 +200,8 @@ bool Supervisor::is_healthy(size_t service) const {
 }
 
 double Supervisor::places_for(size_t service) const {
-  return std::min(services_[service].max_in_flight, conditions_.places);
+  return std::min(services_[service].max_in_flight,
+                  service < conditions_.places.size() ? conditions_.places[service] : HUGE_VAL);
 }
 
 Report Supervisor::own_report(Instant now) {

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "gateway/partners.hpp"
+#include "gateway/supervisor/ports.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "identity/profile.hpp"
 #include "proxy/descriptor_budget.hpp"
@@ -262,10 +263,13 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   // Guests use its share while it waits for its own clients, and are no reason to wait.
   const bool stays = !drain_ || admission_.connections() > 0;
   // Connections are not spread quite evenly over the shards, and some rest in their pools.
-  const double places = 0.8 * shards_.size() * proxy::DescriptorBudget::of_this_process().applications /
-                        std::max<size_t>(healthy.size(), 1);
+  const double descriptors = 0.8 * shards_.size() * proxy::DescriptorBudget::of_this_process().applications /
+                             std::max<size_t>(healthy.size(), 1);
+  static const size_t ports = count_local_ports();
+  std::vector<double> places = places_by_ports(setup_, ports);
+  for (double& of_service : places) of_service = std::min(of_service, descriptors);
   admission_.supervisor().set_conditions({.healthy = healthy,
-                                          .places = places,
+                                          .places = std::move(places),
                                           .withdrawn = shut || drain_ || !takes_requests,
                                           .draining = drain_ || is_dismissed_,
                                           .takes_guests = takes_requests && stays && levels().congested == 0,
