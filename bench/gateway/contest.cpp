@@ -72,8 +72,10 @@ Measured Trial::go_on_for(Duration length) {
 
 Step Trial::find_limit() {
   Step step = climb(shape_.demand.rate, [&](double rate) {
-    if (rate < rate_) {  // what the last step left in the server's queues drains first
+    if (rate <
+        rate_) {  // or this step would pay for the last one's backlog, and for the clients that it shed
       clients_->set_rate(1);
+      clients_->gather();
       std::this_thread::sleep_for(2 * shape_.spell);
     }
     return offer(rate);

@@ -29,7 +29,7 @@ constexpr size_t kBuckets = 100'000;
 
 struct Clients::Board {
   std::atomic<std::uint64_t> connected, open, offered, right, refused, shut_out, reset, opened, broken, wrong;
-  std::atomic<bool> asking;
+  std::atomic<bool> asking, gathering;
   std::atomic<double> rate;
   std::array<std::atomic<std::uint32_t>, kBuckets> waits;
 };
@@ -108,6 +108,7 @@ class Crowd {
         due = asked;
         for (Client& client : clients_) client.owed = 0;
       }
+      if (board_.gathering) call_back_a_few();
       const Instant now = Clock::now();
       due += to_seconds(now - std::exchange(last, now)) * rate / demand_.processes;
       for (const auto end = std::min<std::uint64_t>(due, asked + kBegunPerTurn); asked < end; ++asked) {
@@ -128,8 +129,18 @@ class Crowd {
   struct Client {
     Fiber fiber;
     int owed = 0;
+    bool is_outside = false;  ///< It is idle, and has no connection.
     Task<> task;
   };
+
+  void call_back_a_few() {
+    for (int looked = 0; looked < 1000 && dialling_ < kConnectingAtOnce; ++looked) {
+      Client& client = clients_[next_to_call_++ % clients_.size()];
+      if (!client.is_outside) continue;
+      client.owed = 1;
+      client.fiber.wake();
+    }
+  }
 
   void take_turn(Duration patience) {
     poller_.poll(patience);
@@ -153,11 +164,13 @@ class Crowd {
   }
 
   Task<bool> connect_once(Client& client, size_t number, std::optional<HttpsClient>& stream) {
+    ++dialling_;
     stream.emplace(poller_, client.fiber, dial(number), tls_);
     if (!co_await stream->connect(Clock::now() + 5s)) {
       board_.reset += stream->was_let_in();
       stream.reset();
     }
+    --dialling_;
     board_.open += stream.has_value();
     board_.opened += stream.has_value();
     co_return stream.has_value();
@@ -176,7 +189,9 @@ class Crowd {
     --connecting_;
     ++board_.connected;
     while (true) {
+      client.is_outside = !stream;
       while (client.owed == 0) co_await client.fiber.wait(Fiber::kNever);
+      client.is_outside = false;
       if (demand_.rate > 0) --client.owed;
       if (demand_.requests_per_connection > 0 && random_() % demand_.requests_per_connection == 0)
         close(stream);
@@ -231,6 +246,8 @@ class Crowd {
   proxy::Poller poller_;
   std::deque<Client> clients_;
   int connecting_ = 0;
+  int dialling_ = 0;
+  size_t next_to_call_ = 0;
   Instant next_sweep_;
   Random random_{secret_number()};
 };
@@ -281,7 +298,7 @@ void run_application() {
 }
 
 Clients::Clients(const NetworkNamespace& network, const Demand& demand, const Path& authority)
-    : board_(new(shared_memory(sizeof(Board))) Board()) {
+    : connections_(demand.connections), board_(new(shared_memory(sizeof(Board))) Board()) {
   set_rate(demand.rate);
   for (int index = 0; index < demand.processes; ++index) {
     children_.start(network, [&] { Crowd(*board_, demand, index, authority).run(); });
@@ -311,6 +328,13 @@ void Clients::set_rate(double rate) {
 
 size_t Clients::open() const {
   return board_->open;
+}
+
+void Clients::gather() {
+  board_->gathering = true;
+  for (const Instant end = Clock::now() + 2min; open() < connections_ && Clock::now() < end;)
+    std::this_thread::sleep_for(50ms);
+  board_->gathering = false;
 }
 
 void Clients::pause() const {

@@ -63,6 +63,8 @@ class Clients {
   /// For a demand that has a rate.
   void set_rate(double rate);
   void pause() const;
+  /// Has those that an overload has shut out connect again, a few at a time, and waits for that.
+  void gather();
   /// Fewer than asked for, if a strained gateway has closed some.
   [[nodiscard]] size_t open() const;
   Tally measure(Duration length);
@@ -70,6 +72,7 @@ class Clients {
   struct Board;
 
  private:
+  size_t connections_;
   Board* board_;  // shared with the children
   Children children_;
 };

@@ -60,7 +60,7 @@ class Shortage {
       const Tally tally = offer(rate, 2s);
       if (tally.refused + tally.broken > 0) break;
       peak = std::max(peak, tally.rate());
-      if (tally.rate() < 0.93 * static_cast<double>(tally.offered) / tally.seconds) break;
+      if (tally.rate() < 0.8 * static_cast<double>(tally.offered) / tally.seconds) break;
     }
     if (peak == 0) throw Error("a {} that is short of CPU refused some of the first step", name_);
     offer(peak / 2, 8s);
