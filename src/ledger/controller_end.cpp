@@ -15,14 +15,18 @@ constexpr Duration kReportLifetime = 3s;
 /// A controller that has just started gives the nodes this long to report, and to tell it of a newer roster.
 constexpr Duration kSettling = 2s;
 
-/// A store that was lost may have written rosters that only absent nodes have. Counting on from the time at
-/// which this one started outranks them. Four a second since 2026 fit a term's number until 2057.
-std::uint64_t least_version_of(const store::Store& store) {
+/// Versions may count time: each roster takes two, and one roster in this long fits a term's number until 2057.
+constexpr std::chrono::milliseconds kRosterTime = 500ms;
+
+std::uint64_t version_at(std::uint64_t unix_ms) {
   constexpr std::uint64_t kStartUnixMs = 1'767'225'600'000;
   constexpr std::uint64_t kHighest = 4'000'000'000;
-  const std::uint64_t ms = std::max(store.first_term().value, kStartUnixMs) - kStartUnixMs;
-  return std::min(ms / 500 * 2, kHighest);
+  return std::min((std::max(unix_ms, kStartUnixMs) - kStartUnixMs) / kRosterTime.count() * 2, kHighest);
 }
+
+/// A store that was lost may have written rosters that only absent nodes have. Counting on from the time at
+/// which this one started outranks them.
+std::uint64_t least_version_of(const store::Store& store) { return version_at(store.first_term().value); }
 
 }  // namespace
 
@@ -89,6 +93,13 @@ void ControllerEnd::tick(Instant now) {
   if (!last_.obstacle.empty() && last_.obstacle != earlier && station_.roster().version() > 0)
     spdlog::warn("the ledger is waiting: {}", last_.obstacle);
   if (last_.next) commit(last_, [](const Response&) {});
+}
+
+// Versions must not run ahead of the clock, or the next store would not outrank them.
+bool ControllerEnd::is_ready() const {
+  const std::uint64_t reached = version_at(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+  const bool is_early = station_.roster().version() + 2 > reached && Clock::now() < committed_ + kRosterTime;
+  return is_loaded_ && store_.term() && !is_busy_ && !is_early;
 }
 
 void ControllerEnd::load() {
@@ -190,6 +201,7 @@ void ControllerEnd::force_keys(const http::Request& request, const http::Respond
 // Nobody hears of a roster until it is stored, so no two rosters have one version.
 void ControllerEnd::commit(Placement placement, const http::Respond& respond) {
   is_busy_ = true;
+  committed_ = Clock::now();
   const store::Term term = *store_.term();
   const std::string stored = encode_stored(*placement.next);
   store_.write(term, {.puts = {{kStoreKey, stored}}}, [this, placement, term, respond](bool committed) {

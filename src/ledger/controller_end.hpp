@@ -30,7 +30,7 @@ class ControllerEnd {
   void force_keys(const http::Request& request, const http::Respond& respond);
   void commit(Placement placement, const http::Respond& respond);
 
-  [[nodiscard]] bool is_ready() const { return is_loaded_ && store_.term() && !is_busy_; }
+  [[nodiscard]] bool is_ready() const;
   /// The stored roster, or until there is one, what mesh.toml asks for.
   [[nodiscard]] Roster in_force() const;
   [[nodiscard]] http::Json describe() const;
@@ -41,6 +41,7 @@ class ControllerEnd {
   std::map<std::uint64_t, Reach> ledgers_;  ///< The latest word of each that keepers know.
   Station station_;
   const Instant started_ = Clock::now();
+  Instant committed_;
   bool is_loaded_ = false;  ///< We lead, and the station's roster is no older than the store's.
   bool is_busy_ = false;    ///< With the store.
   std::uint64_t stored_version_ = 0;
