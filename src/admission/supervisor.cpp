@@ -174,8 +174,9 @@ Tick Supervisor::measure(Duration elapsed) {
   const Summary counts = std::exchange(since_tick_, {});
   const auto kept = static_cast<float>(std::exp(-seconds));
   for (size_t weight = 0; weight < kWeights; ++weight) {
-    demand_.by_weight[weight] = std::lerp(counts.asked.by_weight[weight] / static_cast<float>(seconds),
-                                          demand_.by_weight[weight], kept);
+    // A request that takes a detour is counted out again, which may be after its count has faded.
+    const float asked = counts.asked.by_weight[weight] / static_cast<float>(seconds);
+    demand_.by_weight[weight] = std::max(0.0F, std::lerp(asked, demand_.by_weight[weight], kept));
   }
   latest_demand_.add(counts.asked.below() / seconds, elapsed);
   later_requests_.add((counts.asked.below(kHeavy) - counts.first_requests) / seconds, elapsed);
