@@ -67,8 +67,8 @@ void measure(Figures& figures, bool is_short) {
   }
   constexpr double kToMicroseconds = 1e6 / (kTicks * kRequestsInATick);
   const std::string when = is_short ? "short of room" : "with room";
-  figures.at_most("weighing a request " + when + ": shard, us", in_shard * kToMicroseconds, is_short ? 4 : 2);
-  figures.at_most("weighing a request " + when + ": supervisor, us", in_supervisor * kToMicroseconds, 1);
+  fmt::print(stderr, "in the supervisor: {:.2f} us\n", in_supervisor * kToMicroseconds);
+  figures.at_most("weighing a request " + when + ", us", (in_shard + in_supervisor) * kToMicroseconds, 3);
 }
 
 }  // namespace

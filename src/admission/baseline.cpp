@@ -85,6 +85,10 @@ Weight Baseline::weigh(const Traits& traits, bool is_known, Instant now) const {
 // A flood that stays just within the caps must not become the baseline. So a value's history at most triples
 // in kHistoryS, unless all demand is growing with it.
 void Baseline::record(TraitValue value, const Activity& activity, Instant now) {
+  // Made-up values must not push out rare ones. Their pool counts them.
+  if (header_->is_full && activity.asked < 2 && (value.value & kSingleValue) != 0 &&
+      find(value.value) == nullptr)
+    return;
   BaselineEntry& entry = place(value.value, now);
   double credit = header_->is_full ? 0 : 1;
   const double expected = usual(entry.history);

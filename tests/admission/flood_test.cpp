@@ -20,7 +20,7 @@ size_t few_bots(const Market& market) {
 }
 
 Call script(Market& market) {
-  Call call{market.bot_address(few_bots(market)), Call::kToken, 2, 999'999};
+  Call call{market.bot_address(few_bots(market)), Call::token, 2, 999'999};
   call.use_software(99);
   call.keeps_alive = true;
   call.rejected_share = 1;
@@ -34,7 +34,7 @@ Call like_a_shopper(Market& market, size_t addresses) {
 }
 
 Call card_test(Market& market, size_t merchant, size_t addresses) {
-  Call call{market.bot_address(addresses), Call::kToken, 5, 2 * merchant + 2};
+  Call call{market.bot_address(addresses), Call::token, 5, 2 * merchant + 2};
   call.use_software(Market::kChrome);
   call.rejected_share = 0.9;
   return call;
@@ -181,6 +181,42 @@ TEST(LongFlood, DoesNotBecomeTheBaseline) {
   print(market);
   EXPECT_GE(market.merchants.share(), 0.99);
   EXPECT_GE(market.shoppers.share(), 0.95);
+}
+
+TEST(LongFlood, ThatFirstStaysWithinTheCapsEarnsLittle) {
+  Market market(kSettings[0].layout, kSettings[0].load);
+  market.run_for(1min);
+  const auto caller = [&] {
+    Call call = like_a_shopper(market, 4'000'000);
+    call.agent = 99;
+    return call;
+  };
+  market.add(0.55, market.bots, caller);
+  market.run_for(10min);
+  market.add(0.5, market.bots, caller);
+  market.run_for(10s);
+  market.begin_scoring();
+  market.run_for(30s);
+  print(market);
+  EXPECT_GE(market.shoppers.share(), 0.95);
+}
+
+TEST(BorrowedCredential, LeavesItsOwnShoppersWithOtherBrowsersTheirService) {
+  Market market(kSettings[0].layout, kSettings[0].load);
+  Market::Score own_shoppers;
+  market.add(0.02, own_shoppers, [&] {
+    Call call = card_test(market, 3, 4'000'000);
+    call.use_software(Market::kChrome + 1);
+    call.rejected_share = 0;
+    return call;
+  });
+  market.run_for(1min);
+  market.add(2.5, market.bots, [&] { return card_test(market, 3, 4'000'000); });
+  market.run_for(10s);
+  own_shoppers = {};
+  market.run_for(30s);
+  fmt::print("on time: {:.1f}%\n", 100 * own_shoppers.share());
+  EXPECT_GE(own_shoppers.share(), 0.9);
 }
 
 TEST(BlankGateway, InheritsTheHistoriesInMidFlood) {

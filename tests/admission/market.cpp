@@ -52,7 +52,7 @@ size_t Market::some_merchant() {
 Call Market::business_of(size_t merchant) {
   const bool charges = random.chance(0.8);
   Call call{.address = address_from(merchant),
-            .route = charges ? Call::kCharge : Call::kLookUp,
+            .route = charges ? Call::charge : Call::look_up,
             .shape = charges ? 6U : 0U,
             .credential = 2 * merchant + 1,
             .keeps_alive = merchant % 4 != 3,
@@ -64,7 +64,7 @@ Call Market::business_of(size_t merchant) {
 Call Market::shopping_at(size_t merchant) {
   const bool pays = random.chance(0.5);
   Call call{.address = address_from(random()),
-            .route = pays ? Call::kToken : Call::kPage,
+            .route = pays ? Call::token : Call::page,
             .shape = pays ? 5U : 0U,
             .credential = pays ? 2 * merchant + 2 : 0,
             .rejected_share = pays ? kDeclined : 0};

@@ -8,7 +8,7 @@ namespace seawall::admission {
 
 /// One request, in the terms in which a client can vary it.
 struct Call {
-  enum Route : std::uint8_t { kCharge = 1, kLookUp, kPage, kToken };
+  enum Route : std::uint8_t { charge = 1, look_up, page, token };
 
   std::uint32_t address = 0;
   std::uint64_t route = 0;
