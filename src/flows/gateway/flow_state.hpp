@@ -1,7 +1,7 @@
 // What a gateway keeps beside the socket of each open or lingering connection.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "flows/gateway/reply_router.hpp"
 #include "flows/gateway/tracker.hpp"
@@ -42,6 +42,8 @@ struct FlowState {
   Instant closed;  ///< When its owner released it.
 };
 
-using FlowStates = absl::flat_hash_map<packet::Flow, FlowState>;
+/// A flat table would leave up to half of its large slots empty, and stall the shard to move them all as it
+/// grew.
+using FlowStates = absl::node_hash_map<packet::Flow, FlowState>;
 
 }  // namespace seawall::flows
