@@ -132,6 +132,17 @@ TEST(Server, ADrainFinishesWhatIsInFlightAndThenClosesIdleConnections) {
       eventually([&] { return rig.with_server([](Server& server) { return server.connections() == 0; }); }));
 }
 
+TEST(Server, TheLastStageClosesMoreIdleConnectionsThanOneTurnWakes) {
+  Application application;
+  Rig rig(plain_setup({application.endpoint()}));
+  std::deque<Peer> idle;
+  for (int i = 0; i < 600; ++i) ASSERT_EQ(status_of(idle.emplace_back(rig.connect()).ask(kGet)), 200);
+  wire::Conditions conditions;
+  conditions.set_closing(true);
+  rig.with_server([&](Server& server) { server.set_conditions(conditions); });
+  for (Peer& client : idle) ASSERT_EQ(client.read_to_end(), Io::closed);
+}
+
 TEST(Server, ABannedSourceIsReset) {
   Application application;
   Rig rig(plain_setup({application.endpoint()}));

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kSweepPeriod = 250ms;
 constexpr int kVerdictsPerTurn = 64;
 constexpr int kReviewsPerTurn = 32;
+constexpr int kWakingsPerTurn = 256;
 constexpr Duration kLagPeriod = 25ms;
 
 /// A name may have passed to another service, and so may an address.
@@ -67,9 +68,11 @@ void Server::request_turn() {
 void Server::take_turn() {
   context_.poller.poll({});
   review_connections();
+  wake_some_connections();
   wake_decided();
   finish_turn();
-  if (context_.poller.has_queue() || !context_.admitter.decided.queue.empty() || !unreviewed_.empty())
+  if (context_.poller.has_queue() || !context_.admitter.decided.queue.empty() || !unreviewed_.empty() ||
+      unwoken_ > 0)
     request_turn();
 }
 
@@ -197,10 +200,15 @@ void Server::apply_conditions() {
 }
 
 void Server::wake_connections() {
-  for (const Seat& seat : seats_) {
-    if (seat.connection) seat.connection->fiber().wake();
-  }
+  unwoken_ = seats_.size();
+  wake_some_connections();
   request_turn();
+}
+
+void Server::wake_some_connections() {
+  for (int i = 0; i < kWakingsPerTurn && unwoken_ > 0; ++i) {
+    if (const auto& connection = seats_[--unwoken_].connection) connection->fiber().wake();
+  }
 }
 
 void Server::adopt(std::uint64_t number, const std::string& service, const Endpoint& client,

@@ -78,7 +78,9 @@ class Server {
   void name_services(const wire::Setup& setup);
   void review_connections();
   void apply_conditions();
+  /// Over several turns, so that requests go on meanwhile.
   void wake_connections();
+  void wake_some_connections();
   void receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening);
   void sweep(Instant now);
   void finish_turn();
@@ -93,6 +95,7 @@ class Server {
   std::deque<Seat*> unreviewed_;                                                    // since the last setup
   std::vector<Seat*> ended_;
   std::deque<Seat> seats_;
+  size_t unwoken_ = 0;  // the first so many seats
   std::vector<Seat*> free_seats_;
   std::vector<const Guest*> ended_guests_;
   absl::flat_hash_map<const Guest*, std::unique_ptr<Guest>> guests_;
