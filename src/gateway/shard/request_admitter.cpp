@@ -217,9 +217,9 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     obey(std::move(decision));
   }
 
-  [[nodiscard]] ledger::KeyedRequest under_trace_key() const {
+  [[nodiscard]] ledger::KeyedRequest under_trace_key() {
     ledger::KeyedRequest request = keyed_request(service_, keyed_, is_partial_);
-    request.key = keyed_.trace_key;
+    request.key = trace_key_ = keyed_.trace_key();
     return request;
   }
 
@@ -320,6 +320,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   std::string service_;
   proxy::Keyed keyed_;
+  std::string trace_key_;  // only once it is needed
   bool is_partial_ = false;
   bool is_early_ = false;
   std::optional<Lifetime> claiming_;

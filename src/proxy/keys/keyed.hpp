@@ -28,10 +28,11 @@ struct Keyed {
   std::uint64_t edition = 0;                     ///< Of the settings that made this.
   std::vector<std::string> earlier_credentials;  ///< As they were under earlier settings.
   std::string cookies;
-  std::string trace_key;  ///< Where a declining redirect to this request is kept.
   bool may_seek_challenge = false;
   std::vector<Scope> shared_scopes;
 
+  /// Where a declining redirect to this request is kept.
+  [[nodiscard]] std::string trace_key() const;
   bool operator==(const Keyed&) const = default;
 };
 

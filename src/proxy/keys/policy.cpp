@@ -1,9 +1,7 @@
 #include "proxy/keys/policy.hpp"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
-#include <absl/strings/str_join.h>
 #include <absl/strings/str_split.h>
 
 #include <array>
@@ -59,12 +57,6 @@ std::string host_of(const Head& request, const Sender& sender) {
   std::string host = absl::AsciiStrToLower(*request.find("Host"));
   if (host.ends_with(sender.uses_tls ? ":443" : ":80")) host.erase(host.rfind(':'));
   return host;
-}
-
-/// The same for every step of a chain, since a 307 or 308 changes neither the method nor the body.
-std::string trace_key(const Keyed& keyed) {
-  const std::string request = absl::StrJoin({keyed.key, keyed.method, keyed.body_digest}, "\n");
-  return "declined-redirect-" + absl::BytesToHexString(digest_of(request));
 }
 
 /// Several layers may each add the field, and all must agree.
@@ -146,7 +138,6 @@ Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string
   keyed.target = request.target;
   keyed.cookies = cookies_of(request);
   keyed.body_digest = std::move(body_digest);
-  keyed.trace_key = trace_key(keyed);
   static const std::string of_no_body = digest_of("");
   keyed.may_seek_challenge = keyed.body_digest == of_no_body && request.find("Authorization") == nullptr;
   return keyed;
