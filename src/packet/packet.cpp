@@ -1,6 +1,7 @@
 #include "packet/packet.hpp"
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 #include <cstddef>
 
 #include "packet/checksum.hpp"
@@ -110,7 +111,13 @@ uint16_t transport_sum(const IpPacket& packet) {
   if (packet.protocol != kIcmp) {
     sum.add_pseudo_header(packet.ip.source, packet.ip.destination, packet.protocol, packet.payload.size());
   }
-  return sum.add_bytes(packet.payload.data(), packet.payload.size()).finish();
+  // The sum is the same in either byte order (RFC 1071, 2), so words are added as they lie.
+  const ByteView bytes = packet.payload;
+  const size_t in_words = bytes.size() & ~size_t{3};
+  Checksum swapped;
+  for (size_t at = 0; at < in_words; at += 4) swapped.add(boost::endian::load_little_u32(&bytes[at]));
+  sum.add(boost::endian::endian_reverse(static_cast<uint16_t>(~swapped.finish())));
+  return sum.add_bytes(bytes.data() + in_words, bytes.size() - in_words).finish();
 }
 
 uint16_t header_sum(ByteView packet) {
