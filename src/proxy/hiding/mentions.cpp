@@ -192,9 +192,12 @@ std::optional<Mention> read_at(Text text, size_t anchor, bool with_ipv6, Wanted 
 
 constexpr size_t kPlacesPerStep = Lanes::kCount - 9;  // the rest is what the last of them looks at
 
+}  // namespace
+
 /// Classifies 64 bytes at once, and rules out nearly every place: amounts, dates and times among the rest.
-/// Returns a bit for each anchor.
-std::uint64_t find_anchors(Text text, bool with_ipv6) {
+/// Returns a bit for each anchor. Clang 19 cannot link its clones if it is in the unnamed namespace.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] std::uint64_t find_anchors(Text text,
+                                                                                       bool with_ipv6) {
   const Lanes lanes(text);
   const auto within = [&](std::uint8_t first, std::uint8_t last) { return lanes.within(first, last); };
   const auto is = [&](std::uint8_t byte) { return lanes.is(byte); };
@@ -220,8 +223,6 @@ std::uint64_t find_anchors(Text text, bool with_ipv6) {
   }
   return found & ((std::uint64_t{1} << kPlacesPerStep) - 1);
 }
-
-}  // namespace
 
 std::vector<Mention> find_mentions(std::string_view text, bool with_ipv6, Wanted is_wanted) {
   std::vector<Mention> mentions;
