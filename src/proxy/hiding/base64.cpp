@@ -18,6 +18,9 @@ using namespace base64;
 using Text = std::string_view;
 using Letter = Base64Text::Letter;
 
+/// No word or escape goes past one of these, so splitting, which is slow, may begin and end there.
+constexpr Text kMarks = "\" ,<";
+
 bool in_address(char c, bool with_ipv6) {
   return absl::ascii_isdigit(c) || c == '.' || c == '-' || c == ':' || (with_ipv6 && absl::ascii_isxdigit(c));
 }
@@ -31,22 +34,24 @@ bool is_group_of_address(Text group, bool with_ipv6) {
 }
 
 /// Every address fills a group of letters, and so few other groups look like that.
-bool has_group_of_address(Text text, bool with_ipv6) {
-  for (size_t at = 0; at + kGroup <= text.size(); at += Lanes::kCount) {
+size_t find_group_of_address(Text text, size_t from, bool with_ipv6) {
+  for (size_t at = from; at + kGroup <= text.size(); at += Lanes::kCount) {
     for (std::uint64_t starts = Lanes(text.substr(at)).within('L', with_ipv6 ? 'Z' : 'O'); starts != 0;
          starts &= starts - 1) {
-      if (is_group_of_address(text.substr(at + std::countr_zero(starts), kGroup), with_ipv6)) return true;
+      const size_t start = at + std::countr_zero(starts);
+      if (is_group_of_address(text.substr(start, kGroup), with_ipv6)) return start;
     }
   }
-  return false;
+  return Text::npos;
 }
 
 /// Calls `on_word` for all but the word that reaches the text's end, which it returns.
-std::vector<Letter> split_words(Text text, absl::FunctionRef<void(std::span<const Letter>)> on_word) {
+std::vector<Letter> split_words(Text text, size_t from,
+                                absl::FunctionRef<void(std::span<const Letter>)> on_word) {
   std::vector<Letter> word;
   size_t line_letters = 0;
   char previous = 0;
-  for (Text rest = text; !rest.empty();) {
+  for (Text rest = text.substr(from); !rest.empty();) {
     const size_t offset = text.size() - rest.size();
     const bool is_second_half = previous == '\r' || text.substr(0, offset).ends_with("\\r");
     const char c = previous = take_character(rest);
@@ -78,18 +83,20 @@ std::string decode(std::span<const Letter> letters) {
 std::vector<Base64Text> read_base64(Text text, bool with_ipv6) {
   constexpr size_t kShortestWord = 10;
   std::vector<Base64Text> readings;
-  if (!has_group_of_address(text, with_ipv6)) return readings;
   const auto read = [&](std::span<const Letter> word) {
-    if (word.size() < kShortestWord ||
-        !has_group_of_address(text.substr(word[0].offset, word.back().offset + 1 - word[0].offset),
-                              with_ipv6))
+    if (word.size() < kShortestWord || find_group_of_address(text.substr(0, word.back().offset + 1),
+                                                             word[0].offset, with_ipv6) == Text::npos)
       return;
     for (size_t skipped = 0; skipped < kGroup; ++skipped) {
       const auto letters = word.subspan(skipped);
       readings.push_back({decode(letters), {letters.begin(), letters.end()}});
     }
   };
-  read(split_words(text, read));
+  for (size_t end = 0, group = 0; (group = find_group_of_address(text, end, with_ipv6)) != Text::npos;) {
+    const size_t start = text.find_last_of(kMarks, group) + 1;
+    end = std::min(text.find_first_of(kMarks, group), text.size() - 1) + 1;
+    read(split_words(text.substr(0, end), start, read));
+  }
   return readings;
 }
 
@@ -97,7 +104,8 @@ std::vector<Base64Text> read_base64(Text text, bool with_ipv6) {
 size_t undecided_base64(Text text, bool with_ipv6) {
   constexpr size_t kReach = 4 * kShortestLine;
   text = last_bytes(text, kReach);
-  const std::vector<Letter> word = split_words(text, [](std::span<const Letter>) {});
+  const std::vector<Letter> word =
+      split_words(text, text.find_last_of(kMarks) + 1, [](std::span<const Letter>) {});
   size_t undecided = 0;
   for (size_t skipped = 0; skipped < std::min(kGroup, word.size()); ++skipped) {
     const std::string bytes = decode(std::span(word).subspan(skipped));
