@@ -15,7 +15,8 @@ constexpr Duration kReportLifetime = 3s;
 /// A controller that has just started gives the nodes this long to report, and to tell it of a newer roster.
 constexpr Duration kSettling = 2s;
 
-/// Versions may count time: each roster takes two, and one roster in this long fits a term's number until 2057.
+/// Versions may count time: each roster takes two, and one roster in this long fits a term's number until
+/// 2057.
 constexpr std::chrono::milliseconds kRosterTime = 500ms;
 
 std::uint64_t version_at(std::uint64_t unix_ms) {
@@ -26,7 +27,9 @@ std::uint64_t version_at(std::uint64_t unix_ms) {
 
 /// A store that was lost may have written rosters that only absent nodes have. Counting on from the time at
 /// which this one started outranks them.
-std::uint64_t least_version_of(const store::Store& store) { return version_at(store.first_term().value); }
+std::uint64_t least_version_of(const store::Store& store) {
+  return version_at(store.first_term().value);
+}
 
 }  // namespace
 
