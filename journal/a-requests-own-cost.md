@@ -58,6 +58,34 @@ The search tested 16 places at once, with one unaligned load and comparison for 
 In a shard at 3,300 keyed requests a second, on the kernel's TCP, half of the time is in the kernel. OpenSSL has 15%, most of it handshakes, and the proxy's
 own code 10%. The read that checks a pooled connection before its reuse stays: without it, more requests would have an unknown outcome.
 
+## A second pass, with TCP in user space
+
+These figures are from a busy Intel Xeon virtual machine. One shard had one core, 8,000 connections and 3,500 keyed requests a second, and took 160 µs for each.
+
+| Part of the profile | µs | What could remove it |
+| --- | --- | --- |
+| Handshakes | 29 | [A handshake of our own](quick-handshakes.md) halves it |
+| Sending and receiving the mesh's datagrams | 15 | Larger batches, or AF_XDP |
+| System calls on the application's socket | 12 | Little: most is one `send`, which also delivers and wakes |
+| The ledger's hashes, cipher and compression | 15 | Only another stored form |
+| The ciphers of TLS and the mesh | 10 | A quicker library |
+| All the rest, with no function of ours above 1.4% | 79 | |
+
+So with OpenSSL, UDP sockets and today's stored form, a shard at this load cannot go far below 75 µs, even if our own code were free.
+
+| Change | What it gained by itself |
+| --- | --- |
+| The heap on huge pages | 161 µs to 155 and 160. Against the samples in libcrypto, our code took 10% less and tcmalloc 23%. An idle connection stayed the same |
+| Looking for base64 64 bytes at a time | Hiding went from 309, 324 and 295 MB/s to 585, 577 and 572 |
+| Copies of the search for AVX2 and AVX-512 | A 600 B answer went from 3.8, 3.9 and 4.2 µs to 3.0, 3.3 and 2.9. The search fell from 17% of `bench-hiding` to 10% |
+| Splitting base64 words only near a likely group, or at a part's end | Splitting was 14% of that profile, but timings showed no gain beyond their noise |
+| [Closes and long answers on the fast path](tcp-in-user-space.md) | See there |
+| Flows' states in nodes, not in a flat table | An idle connection went from 1,941 B to 1,814, with 37,500 of them. A lookup follows one more pointer |
+| No trace key unless it is needed, `SO_LINGER` only when it changes, and checksums by words | Not measured singly. Each was under 1% of the profile, and checksums 6% with answers of 16 KB |
+| Waking connections 256 a turn after a reload or a change of conditions | Not measured. It bounds a pause, and saves no CPU |
+
+We had meant to build a request path that allocates nothing. But tcmalloc was only 4% of the profile, spread over dozens of callers, so it was not built.
+
 ## The benchmark
 
 - Its clients use the lab's TLS, whose handshake is far cheaper than OpenSSL's client, and a run says when they offered less than was due.

@@ -38,3 +38,7 @@ OpenSSL's own X25519 would have to be reached through its key objects, and was n
 - **A laxer parser.** Anything malformed in what we read goes to OpenSSL, which sends the alert. We do not look into extensions that we ignore, so a hello that is malformed only there is now answered.
 - **Mistakes of our own.** The tests change every byte of a resuming hello, replay a hello, and send wrong, short, long and unencrypted Finished messages under the client's real keys. The fuzzer of hellos runs both kinds.
   No cryptographer has reviewed this code.
+
+## Within OpenSSL's interface
+
+The profile shows little that a caller can remove, and none of it was built. The key log's `sprintf` is 1.1% of a shard, but it is the only way to get the secrets. The lookups by name are inside libssl.

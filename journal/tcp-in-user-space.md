@@ -77,3 +77,24 @@ that the fast path lost 4 points there, and we suspected its delayed acknowledge
 
 The one hang above was real. A path dropped long packets, and its "too big" errors were lost in the flood. With no round trip known, the third timeout came after 5 s, and a
 duplicate acknowledgement handed the connection to a kernel that was no quicker. Segments now shrink after a second of silence, and a first answer stays on the fast path.
+
+## Long answers
+
+An answer of 16 KB is 13 segments, so with a window of ten it always made a socket, though the socket's own first window was 32. Both now use 32.
+A selective acknowledgement hands a connection over as a duplicate one does, since it may also advance or change the window. Unlike the kernel, the fast path does not pace those segments,
+and we have not measured what that costs under a flood.
+
+In `bench-gateway --only large`, on six cores of a busy Intel Xeon virtual machine, a shard took 130 to 151 µs a request before. It took 92 to 116 with this change and
+[the quicker search for base64](a-requests-own-cost.md), which by the profile is about 19 µs of the gain. That is one run of five rounds each.
+
+## Closing after the client
+
+Every FIN made a socket only to close it: some twenty system calls, and in the profile 1.2% of a shard for the hand-over alone, with one close in 23 requests.
+
+| Option | Why not, or why |
+| --- | --- |
+| All of TCP's closing states on the fast path | A second TIME_WAIT, FIN_WAIT2 and limit on orphans |
+| Send one FIN and forget the connection | A client that has only half-closed would lose a last answer that was dropped |
+| Send one FIN, and make the socket only if no acknowledgement or reset comes within a timeout | Chosen. Every hard case stays the kernel's |
+
+`TCP_REPAIR` makes only established sockets. So one is restored from before the client's FIN, and then shown that FIN. A close that the gateway begins still makes a socket.
