@@ -19,7 +19,7 @@ struct Role {
                  ///< no loop.
 };
 constexpr std::array kRoles = {Role{"site", "site", 13}, Role{"shard", "worker", 3},
-                               Role{"supervisor", "gateway", 24}, Role{"voter", "voter", 23}};
+                               Role{"supervisor", "gateway", 21}, Role{"voter", "voter", 23}};
 
 class Shortage {
  public:
