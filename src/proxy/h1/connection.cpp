@@ -135,7 +135,7 @@ Task<std::optional<Ending>> Connection::start_tls_by_name() {
   while (hello.needs_input()) {
     const size_t seen = client_.input.view().size();
     const Io result = client_.try_receive();
-    if (result > Io::blocked) co_return client_.was_overdue() ? Ending::overloaded : Ending::tls_failed;
+    if (result > Io::blocked) co_return Ending::tls_failed;
     if (result == Io::done) {
       hello.feed(client_.input.view().substr(seen));
     } else if (const auto ending = reason_to_leave(Clock::now())) {
@@ -165,7 +165,7 @@ Task<std::optional<Ending>> Connection::shake_hands() {
   while (true) {
     const Io result = co_await client_.handshake(Clock::now() + 1s);
     if (result == Io::done) co_return std::nullopt;
-    if (result != Io::blocked) co_return client_.was_overdue() ? Ending::overloaded : Ending::tls_failed;
+    if (result != Io::blocked) co_return Ending::tls_failed;
     if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
   }
 }

@@ -42,7 +42,6 @@ void Stream::start_tls(TlsSession tls) {
 
 Task<Io> Stream::handshake(Instant deadline) {
   while (true) {
-    if (was_overdue()) co_return Io::failed;
     Io result = transport_->awaits_turn() ? Io::blocked : transport_->connected();
     if (result == Io::done && tls_) result = tls_->shake_hands(input.for_appending());
     if (result != Io::blocked || !co_await fiber_->wait(deadline)) co_return result;
@@ -50,7 +49,7 @@ Task<Io> Stream::handshake(Instant deadline) {
 }
 
 Io Stream::try_receive() {
-  if (is_aborted_ || was_overdue()) return Io::failed;
+  if (is_aborted_) return Io::failed;
   if (tls_) {
     const Io result = tls_->receive(input.for_appending());
     input.consume(0);  // records without data may have left an empty buffer

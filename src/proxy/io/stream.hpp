@@ -77,7 +77,6 @@ class Stream {
   void reset_on_close(bool reset) { transport_->reset_on_close(reset); }
   void acknowledge_now() { transport_->acknowledge_now(); }
   void narrow() { transport_->narrow(); }
-  [[nodiscard]] bool was_overdue() const { return transport_->was_overdue(); }
   [[nodiscard]] bool was_reset() const { return transport_->was_reset(); }
   [[nodiscard]] bool was_ended_by_peer() const { return transport_->was_ended_by_peer(); }
   [[nodiscard]] bool is_acknowledged() const { return unacknowledged_bytes() == 0; }

@@ -38,9 +38,8 @@ class Transport : protected Poller::Listener {
   void belong_to(Transport& whole) { whole_ = &whole; }
   /// A handshake's rank lasts until its costly part is done, which is the first write.
   void rank(Poller::Rank rank) { poller_.rank(*this, rank); }
-  /// Whether its handshake is still queued, or has waited there too long to be worth beginning.
+  /// Whether its handshake is still queued.
   [[nodiscard]] bool awaits_turn() const { return ranks_as_handshake() && is_queued(); }
-  [[nodiscard]] bool was_overdue() const { return was_overdue_; }
 
   /// `blocked` while the connection is being opened.
   [[nodiscard]] virtual Io connected() const { return Io::done; }
@@ -98,7 +97,6 @@ class Transport : protected Poller::Listener {
   Transport* whole_ = nullptr;
   std::uint64_t written_bytes_ = 0;
   int reads_in_a_row_ = 0;
-  bool was_overdue_ = false;
 };
 
 }  // namespace seawall::proxy
