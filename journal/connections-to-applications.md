@@ -5,7 +5,7 @@ A model tester put real servers behind the gateway, and found three ordinary eve
 
 | Change, by itself | Load | Before | After |
 | --- | --- | --- | --- |
-| Send again what crossed a close | 300 payments a second, 20 reloads of nginx, 2 ms round trip | 10, 10 and 10 keys lost | 0, 0 and 0 |
+| Send again what crossed a close (taken back) | 300 payments a second, 20 reloads of nginx, 2 ms round trip | 10, 10 and 10 keys lost | 0, 0 and 0 |
 | Hold back a server that fails more | 2,000 payments of 100 ms; one nginx of four answers 502 at once | 1,632, 1,618 and 1,461 failed | 137, 127 and 135 |
 | The same, while 90 streams keep the others busy | 500 payments | 492 failed | 50 |
 | Resume TLS sessions | 100 payments answered with 400, and one reload | 100 full handshakes | 5 or fewer |
@@ -14,15 +14,31 @@ A model tester put real servers behind the gateway, and found three ordinary eve
 
 ## A request that crosses a close
 
+The gateway does not send such a request again. For a short while it did, and that could charge twice.
+
 The first idea was that an orderly close which acknowledges none of the request proves that it never ran. It does not: a server can half-close, read on,
-and delay its ACK. So the gateway also waits for the reset with which a closed socket meets data. Linux leaves `EPIPE` only for a reset that
-follows a FIN, and still gives the unacknowledged bytes afterwards. One server could defeat this: it half-closes, runs a request that comes later, and resets before
-its delayed ACK has left. We know of none, and the manual names the assumption.
+and delay its ACK. The second was to wait also for the reset with which a closed socket meets data. Linux leaves `EPIPE` only for a reset that
+follows a FIN, and still gives the unacknowledged bytes afterwards. That assumed that no server half-closes, runs a later request and resets.
 
-A reset with no FIN proves nothing. It comes when the request reached the socket just before the close, and also from a server that read it and then aborted.
-Those keys are still lost. None was in 60 reloads, but that window is the server's own time to close, so expect some at high rates.
+A model tester then put such servers behind a gateway with its defaults, 0.3 s away. Each half-closed, and three keyed payments crossed its FIN.
 
-The request gives up its key and permit and asks again, as one does that found no application. Keeping both would save a claim, but needs a second state in each.
+| After running the payment, the server | Ran twice | The client saw |
+| --- | --- | --- |
+| Closes with `SO_LINGER` 0 | 3 | 200 |
+| The same under TLS, with no `close_notify` | 2 | 200 |
+| The same without TLS, while its bare ACKs are lost | 2 | 200, and one 502 |
+| Closes with bytes unread, having only peeked | 3 | 200 |
+| Is Node's `http`, which runs handlers after `socket.end()`, and calls `resetAndDestroy()` | 3 | 200 |
+| Closes in order, with or without lost ACKs | 0 | 502 |
+| Resets or closes in order behind HAProxy in TCP mode | 0 | 502 |
+
+These servers were written to break the assumption, but a gateway cannot know that it has none of them. Its socket shows the same as with nginx: a FIN, no
+byte acknowledged, and a reset. Two repairs were passed over by reasoning.
+
+- *Read the reset's flags from a raw socket.* An abort carries an ACK, and a closed socket's reset does not. But if the abort is lost, the retransmission draws the second kind.
+- *A setting that vouches for the server.* A wrong one charges twice in silence, while a lost key is reported and can be resolved.
+
+So a reload of nginx loses about one key in two reloads at the first table's load. The resend is in `experiments/resend_after_close`.
 
 ## A server that fails fast
 

@@ -67,8 +67,8 @@ def open_streams(mesh, count):
 
 
 @pytest.mark.parametrize("tls", ["", "ssl"], ids=["plain", "tls"])
-def test_a_payment_that_crosses_a_reload_of_nginx_runs_once(tls):
-    """The close takes 0.15 s to arrive, and the payment is sent meanwhile."""
+def test_a_payment_that_crosses_a_reload_of_nginx_runs_once_or_is_called_lost(tls):
+    """The close takes 0.15 s to arrive, and the payment is sent meanwhile. To the gateway, nginx is like the next test's servers."""
     mesh = mesh_for(tls)
     nginx = start_nginx(f"server {{ listen 8080 {tls}; return 200 $connection_requests:$remote_port; }}")
     mesh.up()
@@ -78,18 +78,24 @@ def test_a_payment_that_crosses_a_reload_of_nginx_runs_once(tls):
     def port_of_a_reused_connection():
         count, _, port = client.ask("/", method="GET").body.decode().partition(":")
         return count.isdigit() and int(count) > 1 and port
-    keys = [f"pay-{n}" for n in range(3)]
-    for key in keys:
+    paid = []
+    for key in [f"pay-{n}" for n in range(3)]:
         require(port := until(port_of_a_reused_connection, 20, 0.25), "no connection is reused")
         nginx.send_signal(signal.SIGHUP)
         require(until(lambda: not sh(f"ss -Htn state established dport = :{port}", "app-a").strip(), 10, 0.002), "nginx kept it")
-        assert client.ask(key=key).label == "200"
-    assert until(lambda: [line[0] for line in logged()] == keys, 5)
+        if (label := client.ask(key=key).label) == "200":  # the close arrived first
+            paid.append(key)
+            continue
+        assert label == "502 outcome_unknown"
+        assert until(lambda: mesh.ask(key=key).label == "409 key_outcome_lost", 10)
+        client = mesh.client()
+    assert client.ask(key="later").label == "200"
+    assert until(lambda: [line[0] for line in logged()] == paid + ["later"], 5)
 
 
-@pytest.mark.parametrize("habit", ["half_closes", "resets"])
+@pytest.mark.parametrize("habit", ["half_closes", "resets", "half_closes_and_resets", "half_closes_and_peeks"])
 def test_a_payment_that_a_closing_server_may_have_read_is_not_sent_again(habit):
-    """It reads the payment without acknowledging it: after its FIN has left, or just before its reset."""
+    """It reads the payment without acknowledging it: after its FIN has left, just before its reset, or both. Unread bytes make a close a reset."""
     mesh, read = Mesh().up(), []
 
     def handle(request):
@@ -97,12 +103,12 @@ def test_a_payment_that_a_closing_server_may_have_read_is_not_sent_again(habit):
         request.answer(200, str(request.client_address[1]).encode())
         if request.path != "/last":
             return
-        if habit == "half_closes":
+        if "half_closes" in habit:
             time.sleep(0.1)
             request.connection.shutdown(socket.SHUT_WR)
         request.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
-        read.append(request.connection.recv(10000))
-        if habit == "resets":
+        read.append(request.connection.recv(10000, socket.MSG_PEEK if "peeks" in habit else 0))
+        if "resets" in habit:
             request.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         os.close(request.connection.detach())
         request.close_connection = True

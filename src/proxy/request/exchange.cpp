@@ -191,8 +191,6 @@ Task<Next> Exchange::forward() {
   ticket_->mark_sent(lease->application());
   std::optional<Trouble> trouble;
   bool is_delivered = false;
-  bool is_unread = false;
-  const bool has_range = request_.head().find("Range") != nullptr;  // which a relay rewrites
   {
     Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
     relay_ = &relay;
@@ -200,20 +198,8 @@ Task<Next> Exchange::forward() {
     relay_ = nullptr;
     if (trouble && ticket_ && relay.upload_was_cut()) ticket_->leave_key_unused(status_);
     is_delivered = trouble && relay.delivered_request();
-    const auto never_arrived = [&] { return !request_.is_long() && !relay.answers_whole_request(); };
-    if (trouble && trouble->refusal == Refusal::outcome_unknown && status_ == 0 && lease->has_stream() &&
-        never_arrived())
-      is_unread = co_await lease->was_closed_before(fiber_) && never_arrived();
   }
   lease->count_outcome(status_ == 0 || status_ >= 400);
-  if (is_unread) {
-    ticket_->leave_key_unused(0);
-    ticket_->report_received();
-    const bool sends_again =
-        lease->is_reused() && !has_range && Clock::now() - asked_ < kTimeToConnect - spent_at_home;
-    lease.reset();
-    co_return co_await (sends_again ? ask_again(false) : refuse({Refusal::no_application}));
-  }
   if (trouble && ticket_ && !ticket_->is_known_read()) {
     status_ != 0 ? ticket_->report_received() : abandon(std::move(*lease), is_delivered);
   }

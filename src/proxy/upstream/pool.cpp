@@ -19,8 +19,6 @@ constexpr Duration kAvoidAfterFailure = 2s;
 /// The news of a backlog is repeated within this, for as long as it lasts.
 constexpr Duration kBacklogNews = 250ms;
 constexpr size_t kMaxAttempts = 3;
-/// A round trip to the application, and one retransmission.
-constexpr Duration kWaitForReset = 500ms;
 
 /// Linux tries every even port before an odd one, so connect() takes 20 times as long once half are in use.
 /// From 6.8 on it takes the next free one for a socket with a range of its own. This range narrows nothing.
@@ -68,21 +66,6 @@ void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeo
   link_.stream->attach(nullptr);
   const Duration rest = idle_timeout ? std::min(kMaxRest, *idle_timeout / 2) : kMaxRest;
   member_.resting.push_back({std::move(link_), Clock::now(), answered + rest});
-}
-
-// A FIN alone proves nothing, since a server can half-close and read on. Only a reset that follows a FIN
-// leaves EPIPE behind.
-Task<bool> Pool::Lease::was_closed_before(Fiber& fiber) {
-  if (!stream().is_closing()) co_return false;
-  const Instant deadline = Clock::now() + kWaitForReset;
-  member_.resting.clear();  // which may be about to be closed too
-  while (!stream().was_reset()) {
-    if (!co_await fiber.wait(deadline)) co_return false;
-  }
-  int error = 0;
-  socklen_t size = sizeof error;
-  getsockopt(stream().socket(), SOL_SOCKET, SO_ERROR, &error, &size);
-  co_return error == EPIPE;
 }
 
 Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,

@@ -1,10 +1,10 @@
 // One service's applications, and a shard's connections to them.
 //
-// A request that is written to a connection just as the application closes it has an unknown outcome, unless
-// Lease::was_closed_before() shows otherwise. So a connection rests for at most a second, which is less than
-// servers' idle timeouts, and is checked again at the moment it is taken. Some servers close after every
-// answer without saying so, so none is reused until one has stayed open for a while. After a request with a
-// body, BodyReuse decides too.
+// A request that is written to a connection just as the application closes it has an unknown outcome, and is
+// never resent: no FIN or reset proves that it went unread (journal/connections-to-applications.md). So a
+// connection rests for at most a second, which is less than servers' idle timeouts, and is checked again at
+// the moment it is taken. Some servers close after every answer without saying so, so none is reused until
+// one has stayed open for a while. After a request with a body, BodyReuse decides too.
 //
 // Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
 // close the kernel would go on sending a request that had been given up.
@@ -53,8 +53,6 @@ class Pool {
     Lease& operator=(Lease&&) = delete;
     ~Lease();
 
-    /// Until it is given back.
-    [[nodiscard]] bool has_stream() const { return link_.stream != nullptr; }
     Stream& stream() { return *link_.stream; }
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
     /// Call it at an answer's final head. Returns false if the connection will be closed for having had a
@@ -64,10 +62,6 @@ class Pool {
     /// Keep-Alive field says, if anything.
     void give_back(Instant answered, std::optional<Duration> idle_timeout);
     void count_outcome(bool has_failed) { member_.failures.count(has_failed); }
-    [[nodiscard]] bool is_reused() const { return link_.is_reused; }
-    /// Whether the application closed in order, and its host then met what was sent with a reset. If it has
-    /// acknowledged none of a request by then, no program has read that request.
-    Task<bool> was_closed_before(Fiber& fiber);
 
    private:
     Pool& pool_;
