@@ -62,8 +62,9 @@ double Strain::closing_share(Duration lag) const {
 }
 
 bool Strain::admit_handshake(Weight weight, Instant now) {
-  if (weight >= level_ || std::max(seen_.handshake_lag, handshake_lag_) > kLongestHandshakeLag) return false;
-  if (input_lag_ > kHopeless) return false;  // its request would wait as long again
+  // Under lasting strain their pace can still fall, and their first requests wait too.
+  const Duration longest = valve_.is_engaged() ? kHopeless : kLongestHandshakeLag;
+  if (weight >= level_ || std::max(seen_.handshake_lag, handshake_lag_) > longest) return false;
   if (ticks_left_ > 0 && latest_lag_ > kLate)
     return false;  // the door is the gateway's, and may still be open
   if (weight < kChurner) return true;
@@ -74,8 +75,7 @@ bool Strain::admit_handshake(Weight weight, Instant now) {
 }
 
 void Strain::note_input_lag(Duration lag) {
-  input_lag_ = std::min(lag, handshake_lag_ + kTickPeriod);
-  note_handshake_lag(input_lag_);
+  note_handshake_lag(std::min(lag, handshake_lag_ + kTickPeriod));
 }
 
 double Strain::opening() const {

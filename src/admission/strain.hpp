@@ -58,7 +58,6 @@ class Strain {
 
   Seen seen_;
   Duration handshake_lag_{};  ///< In the last tick.
-  Duration input_lag_{};
   Duration last_longest_lag_{};
   double growth_ = 0;  ///< Of the lag, in seconds a second.
   int growing_ticks_ = 0;

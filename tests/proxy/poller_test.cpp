@@ -105,6 +105,12 @@ TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideWorkBetweenPolls) {
   EXPECT_LT(clients.back().served.value() - start, 220ms);
 }
 
+TEST_F(BusyPoller, HandshakesGetMostOfTheTimeThatRequestsLeave) {
+  add(100, Poller::Rank::handshake, 500us);
+  for (; served() < 100; now += 1ms) poller.poll({});
+  EXPECT_LT(clients.back().served.value() - start, 70ms);
+}
+
 TEST_F(BusyPoller, ForetellsHowLongTheLastHandshakeWillWaitAndServesThemAll) {
   add(250, Poller::Rank::handshake, 20ms);
   finish();

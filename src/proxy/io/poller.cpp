@@ -11,6 +11,8 @@ namespace seawall::proxy {
 constexpr size_t kQueuedPerTurn = 32;
 /// For so long a handshake gives way to every request.
 constexpr Duration kHandshakePatience = 800ms;
+/// While no request waits. With one handshake a turn, the spare time would go to more turns, of tiny batches.
+constexpr Duration kRunOfHandshakes = 4ms;
 constexpr int kHandshakesInThePace = 64;
 /// A longer gap between two readings of the clock is a stall.
 constexpr Duration kLongestStep = 50ms;
@@ -85,7 +87,8 @@ void Poller::serve_handshakes() {
   const Instant began = read_clock();
   if (!requests_.empty() && running_time_ - handshakes_.front().queued_ < kHandshakePatience) return;
   handshakes_served_ = std::max(handshakes_served_, handshakes_.front().queued_);
-  const Instant end = began + std::min(running_time_ - handshakes_served_, kLongestStep) / 3;
+  const Duration share = std::min(running_time_ - handshakes_served_, kLongestStep) / 3;
+  const Instant end = began + (requests_.empty() ? std::max(share, kRunOfHandshakes) : share);
   for (size_t left = kQueuedPerTurn; left > 0 && !handshakes_.empty(); --left) {
     Listener& listener = handshakes_.front();
     handshakes_.pop_front();
