@@ -10,15 +10,15 @@ add_custom_command(
   DEPENDS ${PROJECT_SOURCE_DIR}/docs/configuration.md)
 add_custom_target(manual ALL DEPENDS seawall.8.gz seawall-mesh.toml.5.gz)
 
-function(add_unit role preserve_runtime capabilities)
+function(add_unit role preserve_runtime kill_mode capabilities)
   configure_file(systemd/seawall.service.in seawall-${role}.service @ONLY)
   install(FILES ${here}/seawall-${role}.service DESTINATION lib/systemd/system)
 endfunction()
 # The units share their runtime directory, so none may remove it. A gateway also finds there which keys it can
 # free after a crash or a stop.
-add_unit(site yes "CAP_NET_ADMIN CAP_NET_RAW CAP_NET_BIND_SERVICE CAP_BPF CAP_PERFMON CAP_SYS_ADMIN")
-add_unit(gateway yes "CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_SYS_ADMIN")
-add_unit(controller yes "")
+add_unit(site yes mixed "CAP_NET_ADMIN CAP_NET_RAW CAP_NET_BIND_SERVICE CAP_BPF CAP_PERFMON CAP_SYS_ADMIN")
+add_unit(gateway yes control-group "CAP_NET_ADMIN CAP_NET_BIND_SERVICE CAP_SYS_ADMIN")
+add_unit(controller yes mixed "")
 # It runs at every boot of a machine that has been a site, even while the site's own unit is disabled.
 install(FILES systemd/seawall-backhaul.service DESTINATION lib/systemd/system)
 file(CREATE_LINK ../seawall-backhaul.service ${here}/seawall-backhaul.service SYMBOLIC)

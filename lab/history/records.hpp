@@ -105,7 +105,7 @@ BOOST_DESCRIBE_STRUCT(Node, (), (kind, index))
 /// `crash` is a node's process ending by itself, and `exit` its ending after a drain. The others are the
 /// scenario's events.
 BOOST_DEFINE_ENUM_CLASS(Action, kill, power_off, pause, partition, degrade, drain, shift, demand, slow, clock,
-                        remove, slow_disk, crash, exit)
+                        remove, slow_disk, restart, crash, exit)
 
 /// One event at one node. It is recorded just before it is done, and again, with `undone`, just before the
 /// node can run again.

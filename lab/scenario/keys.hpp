@@ -145,6 +145,7 @@ void visit_keys(Event& event, auto& key) {
     case Action::pause:
     case Action::drain:
     case Action::remove:
+    case Action::restart:
       return;
   }
 }

@@ -177,7 +177,7 @@ Event read_event(TomlTable table, const Scenario& scenario) {
     table.require("service_ms");
     if (!all_are(NodeKind::origin)) fail_at(table, {"target"}, "must be an origin");
   }
-  if (event.action == Action::remove && !all_are(NodeKind::gateway)) {
+  if ((event.action == Action::remove || event.action == Action::restart) && !all_are(NodeKind::gateway)) {
     fail_at(table, {"target"}, "must be a gateway");
   }
   return event;

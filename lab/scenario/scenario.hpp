@@ -180,7 +180,8 @@ enum class Action : std::uint8_t {
   slow,
   clock,
   remove,
-  slow_disk
+  slow_disk,
+  restart
 };
 enum class Disk : std::uint8_t { kept, empty, old };
 

@@ -26,9 +26,9 @@ template <>
 inline const std::vector<std::string_view> kWords<Pick>{"",        "all",    "random", "busiest",
                                                         "hottest", "region", "leader"};
 template <>
-inline const std::vector<std::string_view> kWords<Action>{"kill",    "power_off", "pause",  "partition",
-                                                          "degrade", "drain",     "shift",  "demand",
-                                                          "slow",    "clock",     "remove", "slow_disk"};
+inline const std::vector<std::string_view> kWords<Action>{
+    "kill",   "power_off", "pause", "partition", "degrade",   "drain",  "shift",
+    "demand", "slow",      "clock", "remove",    "slow_disk", "restart"};
 template <>
 inline const std::vector<std::string_view> kWords<Disk>{"kept", "empty", "old"};
 

@@ -44,6 +44,8 @@ class Shard {
   void mark_uploaded(Request& request);
   /// The application has answered it with a 4xx status, here or on a detour.
   void count_rejected(Request request, const Decision& screened);
+  /// Counts as in flight what an earlier process let in.
+  void occupy(const Request& request) { count_in_flight(request, 1); }
   /// It is no longer in flight.
   void finish(const Request& request);
 

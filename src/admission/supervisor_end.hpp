@@ -25,6 +25,8 @@ class SupervisorEnd {
   Supervisor& supervisor() { return supervisor_; }
   [[nodiscard]] const Supervisor& supervisor() const { return supervisor_; }
   Custody& custody() { return custody_; }
+  /// The gateways that would take a guest, for the service that has fewest.
+  [[nodiscard]] size_t hosts() const { return own_shard_.hosts(); }
   /// Open at this moment, over all shards.
   [[nodiscard]] size_t connections() const { return std::max(counts_[Counts::kConnections], 0); }
 

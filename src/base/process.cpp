@@ -127,6 +127,22 @@ void drop_capabilities() {
   check_errno(::syscall(SYS_capset, &header, none.data()), "give up capabilities");
 }
 
+void hold_signals(bool held) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGHUP, SIGINT, SIGTERM, SIGUSR2}) sigaddset(&signals, number);
+  ::pthread_sigmask(held ? SIG_BLOCK : SIG_UNBLOCK, &signals, nullptr);
+}
+
+void replace_process(const Path& program, const std::vector<int>& kept) {
+  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
+  for (const int descriptor : kept) ::fcntl(descriptor, F_SETFD, 0);
+  std::vector<std::string> arguments = absl::StrSplit(read_file("/proc/self/cmdline"), '\0');
+  arguments.pop_back();
+  ::execv(program.c_str(), pointers_to(arguments).data());
+  throw Error("cannot run {}: {}", program.string(), std::generic_category().message(errno));
+}
+
 Finished run(Command command) {
   const UniqueFd capture(check_errno(::memfd_create("output", MFD_CLOEXEC), "capture a program's output"));
   command.output = fmt::format("/proc/self/fd/{}", capture.get());

@@ -59,4 +59,11 @@ Finished run(Command command);
 /// Runs a command to its end and returns its output. Throws, quoting that output, unless it exits with 0.
 std::string run_checked(const Command& command);
 
+/// While they are held, the signals that a daemon handles wait, also across an exec. Threads inherit this.
+void hold_signals(bool held);
+
+/// Runs `program` in this process, with its arguments, its standard streams and these descriptors. Returns
+/// only by throwing.
+[[noreturn]] void replace_process(const Path& program, const std::vector<int>& kept);
+
 }  // namespace seawall

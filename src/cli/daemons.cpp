@@ -21,6 +21,12 @@ void add_daemon_commands(CLI::App& app, Context& context) {
   app.add_subcommand(gateway::kShardCommand, "Serve clients for the gateway that started this")
       ->group("")
       ->callback(gateway::run_shard);
+  CLI::App* successor = app.add_subcommand(gateway::kSuccessorCommand,
+                                           "Say whether this program could take over from a gateway")
+                            ->group("");
+  const CLI::Option* format = successor->add_option("format")->required();
+  successor->callback(
+      [&context, format] { gateway::check_as_successor(context.directories, format->as<int>()); });
   app.add_subcommand("site", "Run a scrubbing site")->callback([&context] {
     site::run(context.directories);
   });

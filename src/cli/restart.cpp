@@ -10,15 +10,19 @@ namespace seawall::cli {
 namespace {
 
 constexpr Duration kPatience = 60s;
+/// One waits for slow transfers as long as a drain would.
+constexpr Duration kPatienceWithGateways = 12min;
 
 /// Returns the successor's status.
 http::Json restart(Context& context, const std::string& site) {
   const std::string node = "/v1/nodes/" + site;
-  if (!context.call("GET", node + "/v1/node").contains("bgp")) {
-    throw InputError("{} is not a site; restart its service instead", site);
-  }
+  const http::Json before = context.call("GET", node + "/v1/node");
+  const bool is_site = before.contains("bgp");
+  if (!is_site && !before.contains("restart"))
+    throw InputError("{} is not a site or a gateway; restart its service instead", site);
+  const Duration patience = is_site ? kPatience : kPatienceWithGateways;
   const http::Json predecessor = context.call("POST", node + "/v1/restart").at("run");
-  for (const Instant limit = Clock::now() + kPatience; Clock::now() < limit;) {
+  for (const Instant limit = Clock::now() + patience; Clock::now() < limit;) {
     std::this_thread::sleep_for(500ms);
     http::Json status;
     try {
@@ -27,23 +31,25 @@ http::Json restart(Context& context, const std::string& site) {
       spdlog::debug("no answer yet: {}", error.what());
       continue;
     }
-    const http::Json& bgp = status.at("bgp");
-    if (const std::string failure = bgp.at("handover_error"); !failure.empty())
+    const http::Json& part = status.at(is_site ? "bgp" : "restart");
+    if (const std::string failure = part.at("handover_error"); !failure.empty())
       throw Error("{} has not restarted: {}. See its log", site, failure);
-    if (bgp.at("run") != predecessor && bgp.at("may_announce").get<bool>() &&
-        !bgp.at("handing_over").get<bool>())
+    if (part.at("run") != predecessor && part.value("may_announce", true) &&
+        !part.at("handing_over").get<bool>())
       return status;
   }
-  throw Error("{} has not caught up after {} s; see its log", site, kPatience / 1s);
+  throw Error("{} has not caught up after {} s; see its log", site, patience / 1s);
 }
 
 }  // namespace
 
 void add_restart_command(CLI::App& app, Context& context) {
-  CLI::App* command = app.add_subcommand("restart", "Restart or upgrade a site without changing its routes");
-  const CLI::Option* name = command->add_option("site")
-                                ->description("A site, whose machines restart in turn, or one machine")
-                                ->required();
+  CLI::App* command =
+      app.add_subcommand("restart", "Restart or upgrade a site or a gateway, and keep its connections");
+  const CLI::Option* name =
+      command->add_option("name")
+          ->description("A gateway, a site, whose machines restart in turn, or one machine")
+          ->required();
   command->callback([&context, name] {
     const auto site = name->as<std::string>();
     const std::vector<std::string> machines = live_machines_of(context, site);

@@ -124,6 +124,13 @@ std::optional<Router::Host> Router::reach(mesh::NodeId gateway) const {
   return std::nullopt;
 }
 
+bool Router::has_backlog() const {
+  return std::ranges::any_of(routes_, [this](const auto& entry) {
+    const mesh::Peer* peer = mesh_.find_lane(Address::from_number(entry.first.peer));
+    return peer != nullptr && peer->reachable && backlog(entry.first.peer) > 0;
+  });
+}
+
 bool Router::is_congested() const {
   return std::ranges::any_of(routes_, [this](const auto& entry) {
     const auto& [link, route] = entry;

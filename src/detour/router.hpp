@@ -34,6 +34,8 @@ class Router {
   [[nodiscard]] std::optional<Host> reach(mesh::NodeId gateway) const;
   /// Whether answers are piling up on the way to some home.
   [[nodiscard]] bool is_congested() const;
+  /// Whether a shard that can be reached has yet to confirm anything.
+  [[nodiscard]] bool has_backlog() const;
   /// The counts since the last call.
   Counters take_counters() { return std::exchange(counters_, {}); }
 

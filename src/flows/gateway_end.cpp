@@ -1,5 +1,6 @@
 #include "flows/gateway_end.hpp"
 
+#include "flows/directory/changes.hpp"
 #include "flows/gateway/gateway_logic.hpp"
 
 namespace seawall::flows {
@@ -49,6 +50,18 @@ void GatewayEnd::send_regulars(std::span<const Prefix> regulars) {
 void GatewayEnd::retire() {
   parts_->logic.shards().publish();
   parts_->logic.publisher().retire(Clock::now());
+}
+
+std::string GatewayEnd::bequeath() {
+  Publisher& publisher = parts_->logic.publisher();
+  publisher.retire(Clock::now(), true);
+  std::string flows;
+  for (const auto& [flow, cookie] : publisher.run().flows) append_change(flows, true, flow, cookie);
+  return flows;
+}
+
+void GatewayEnd::inherit(mesh::RunId predecessor, std::string_view flows) {
+  parts_->logic.inherit(predecessor, flows);
 }
 
 http::Json GatewayEnd::status() const {

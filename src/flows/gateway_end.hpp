@@ -31,6 +31,10 @@ class GatewayEnd {
 
   /// Tells the sites that this run is over, so that they reset its remaining clients without waiting.
   void retire();
+  /// Tells them instead to wait for the next run. Returns what that must give to inherit().
+  std::string bequeath();
+  /// Before the loop runs. The shards reset those of these flows that they do not resume.
+  void inherit(mesh::RunId predecessor, std::string_view flows);
 
   /// Both are sums over the shards.
   [[nodiscard]] http::Json status() const;

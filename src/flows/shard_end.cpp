@@ -76,4 +76,16 @@ void ShardEnd::release(FlowId id) {
   parts_->logic.connections().release(id, Clock::now());
 }
 
+bool ShardEnd::can_park(FlowId id) const {
+  return parts_->logic.connections().can_park(id);
+}
+
+bool ShardEnd::park(FlowId id, parked::Flow& state) {
+  return parts_->logic.connections().park(id, state, Clock::now());
+}
+
+std::optional<Connection> ShardEnd::resume(const parked::Flow& state, size_t service) {
+  return parts_->logic.connections().resume(state, service, Clock::now());
+}
+
 }  // namespace seawall::flows

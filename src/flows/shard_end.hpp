@@ -18,6 +18,10 @@
 
 namespace seawall::flows {
 
+namespace parked {
+class Flow;
+}
+
 /// Names one connection for the length of a shard's process. They rise.
 using FlowId = Tagged<struct FlowIdTag, std::uint64_t>;
 
@@ -51,6 +55,13 @@ class ShardEnd {
 
   /// Call once for each connection, after it has been closed. What it has yet to send is delivered.
   void release(FlowId id);
+
+  /// False while it is worth waiting for that connection's bytes to arrive.
+  [[nodiscard]] bool can_park(FlowId id) const;
+  /// Lets go of it without a word to its client, for resume() in the next process. Read all of it first.
+  [[nodiscard]] bool park(FlowId id, parked::Flow& state);
+  /// Before the loop runs. Nothing if that service has another endpoint.
+  std::optional<Connection> resume(const parked::Flow& state, size_t service);
 
  private:
   class Parts;

@@ -16,7 +16,17 @@
 namespace seawall::ipc {
 
 /// Which component a message is for. Each has a half at both ends, and a format of its own.
-enum class Subject : std::uint8_t { heartbeat, config, mesh, flows, admission, proxy, body_trials, count };
+enum class Subject : std::uint8_t {
+  heartbeat,
+  config,
+  mesh,
+  flows,
+  admission,
+  proxy,
+  body_trials,
+  handover,
+  count
+};
 
 struct Message {
   Subject subject{};
@@ -53,6 +63,7 @@ class Channel {
 
   /// A subject has one handler. Messages without one are dropped.
   void on_receive(Subject subject, Handler handler);
+  void on_close(std::function<void()> handler) { on_close_ = std::move(handler); }
   /// For start-up, before the loop runs: blocks until a message of this subject comes. The others wait for
   /// their handlers. Throws if the other process has gone.
   Message await(Subject subject);

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/time.hpp"
+
 namespace seawall::ipc {
 
 constexpr size_t kMostShards = 254;
@@ -16,5 +18,8 @@ struct ShardId {
 
   auto operator<=>(const ShardId&) const = default;
 };
+
+/// How long a shard may outlive its supervisor, to finish its requests. Peers end their sessions by then.
+constexpr Duration kLongestOrphanhood = 10s;
 
 }  // namespace seawall::ipc

@@ -39,6 +39,17 @@ std::vector<std::string> shard_environment() {
   return {fmt::format("LD_PRELOAD={} libtcmalloc_minimal.so.4", others != nullptr ? others : "")};
 }
 
+pid_t supervisor;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables): for a signal's handler
+
+/// The supervisor's death sends SIGCONT, which a stopped process gets too. The alarm then kills a shard
+/// however stuck it is.
+void limit_life_as_orphan() {
+  supervisor = ::getppid();
+  std::signal(SIGCONT, [](int) {
+    if (::getppid() != supervisor) ::alarm(kLongestOrphanhood / 1s);
+  });
+}
+
 }  // namespace
 
 struct ShardPool::Slot {
@@ -95,9 +106,10 @@ void ShardPool::start(Slot& slot, Instant now) {
   check_errno(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "make a channel");
   UniqueFd ours(ends[0]);
   const UniqueFd theirs(ends[1]);
-  slot.process.emplace(Command{.arguments = command_, .environment = shard_environment(), .before_exec = [&] {
-                                 ::dup2(theirs.get(), STDIN_FILENO);
-                               }});
+  slot.process.emplace(Command{.arguments = command_,
+                               .environment = shard_environment(),
+                               .parent_death_signal = SIGCONT,
+                               .before_exec = [&] { ::dup2(theirs.get(), STDIN_FILENO); }});
   ++slot.id.generation;
   slot.started = now;
   slot.silence = {};
@@ -181,6 +193,7 @@ size_t ShardPool::backlog_bytes(size_t index) const {
 }
 
 std::unique_ptr<Channel> open_channel(Loop& loop, UniqueFd socket) {
+  limit_life_as_orphan();
   auto channel = std::make_unique<Channel>(loop, std::move(socket), [&loop] { loop.stop(); });
   channel->on_receive(Subject::heartbeat,
                       [&self = *channel](Message&) { self.send(Subject::heartbeat, {}); });

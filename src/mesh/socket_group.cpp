@@ -7,6 +7,7 @@
 
 #include "base/asio_address.hpp"
 #include "base/error.hpp"
+#include "ipc/shard_id.hpp"
 #include "mesh/lanes.hpp"
 #include "mesh/udp_socket.hpp"
 #include "mesh/wire.hpp"
@@ -14,9 +15,10 @@
 namespace seawall::mesh {
 namespace {
 
-/// The shards of a gateway that was killed take a moment to follow it, and hold the port until then.
+/// The shards of a gateway that was killed finish their requests, and hold the port until then.
 UniqueFd bind_when_free(const Endpoint& local) {
-  for (const Instant limit = Clock::now() + 3s; Clock::now() < limit; std::this_thread::sleep_for(10ms)) {
+  for (const Instant limit = Clock::now() + ipc::kLongestOrphanhood + 1s; Clock::now() < limit;
+       std::this_thread::sleep_for(10ms)) {
     try {
       return bind_udp(local);
     } catch (const Error&) {

@@ -35,13 +35,6 @@ UnderstudyProcess::~UnderstudyProcess() {
   ::waitpid(pid_, nullptr, 0);
 }
 
-void hold_signals(bool held) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGHUP, SIGINT, SIGTERM, SIGUSR2}) sigaddset(&signals, number);
-  ::pthread_sigmask(held ? SIG_BLOCK : SIG_UNBLOCK, &signals, nullptr);
-}
-
 Legacy take_legacy() {
   const char* text = std::getenv(kVariable);
   if (text == nullptr) return {};
@@ -59,26 +52,13 @@ Legacy take_legacy() {
 }
 
 void become_successor(const Path& program, const Legacy& legacy) {
-  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
-  const auto bequeath = [](int fd) {
-    ::fcntl(fd, F_SETFD, 0);
-    return fd;
-  };
-  nlohmann::json left = {{"keeper", bequeath(legacy.announcer.keeper.get())},
-                         {"wanted", legacy.announcer.wanted}};
+  std::vector<int> kept{legacy.announcer.keeper.get()};
+  nlohmann::json left = {{"keeper", kept.back()}, {"wanted", legacy.announcer.wanted}};
   if (legacy.understudy)
     left["understudy"] = {{"pid", legacy.understudy->pid()},
-                          {"channel", bequeath(legacy.understudy->channel())}};
+                          {"channel", kept.emplace_back(legacy.understudy->channel())}};
   ::setenv(kVariable, left.dump().c_str(), 1);
-
-  std::string command_line = read_file("/proc/self/cmdline");
-  std::vector<char*> arguments;
-  for (size_t at = 0; at < command_line.size(); at = command_line.find('\0', at) + 1) {
-    arguments.push_back(&command_line[at]);
-  }
-  arguments.push_back(nullptr);
-  ::execv(program.c_str(), arguments.data());
-  throw Error("cannot run {}: {}", program.string(), std::generic_category().message(errno));
+  replace_process(program, kept);
 }
 
 }  // namespace seawall::site

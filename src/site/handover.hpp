@@ -6,6 +6,7 @@
 #pragma once
 
 #include "announce/announcer.hpp"
+#include "base/process.hpp"
 #include "node/node.hpp"
 
 namespace seawall::site {
@@ -33,9 +34,6 @@ struct Legacy {
   announce::Announcer::Legacy announcer;
   std::unique_ptr<UnderstudyProcess> understudy;
 };
-
-/// While they are held, the signals that a site handles wait, also across an exec. Threads inherit this.
-void hold_signals(bool held);
 
 /// What a predecessor left, or nothing.
 Legacy take_legacy();

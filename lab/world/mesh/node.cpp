@@ -142,6 +142,7 @@ void Node::impose(Action action) {
   if (!process_) return;
   if (action == Action::kill) process_.reset();
   if (action == Action::pause) process_->signal(SIGSTOP);
+  if (action == Action::restart) process_->signal(SIGUSR2);
   if (is_told_to_leave() && !std::exchange(draining_, true)) process_->signal(SIGTERM);
 }
 

@@ -10,6 +10,7 @@ void Directory::apply(const Update& update, Instant now) {
   run.gateway = NodeId{update.gateway()};
   if (update.has_ended_ms_ago() && !run.ended)
     run.ended = now - std::chrono::milliseconds(update.ended_ms_ago());
+  run.is_bequeathed |= update.is_bequeathed() && run.ended;
   run.position = update.position();
   if (const auto& halves = update.keys().halves(); halves.size() == 4) {
     run.keys = {{{halves[0], halves[1]}, {halves[2], halves[3]}}, update.keys().signing() & 1};
@@ -34,6 +35,11 @@ void Directory::apply(const Update& update, Instant now) {
 
 void Directory::open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie) {
   if (run.unconfirmed) run.unconfirmed->erase(flow);
+  // A late copy of a run may still list the connections that its successor has taken over.
+  const auto has_inherited = [&](const Claim& claim) {
+    return claim.cookie == cookie && !runs_.at(claim.run).ended;
+  };
+  if (run.ended && std::ranges::any_of(find(flow), has_inherited)) return;
   run.flows.insert_or_assign(flow, cookie);
   observer_(flow, {id, cookie}, true);
   if (run.ended) return;
@@ -60,6 +66,10 @@ void Directory::end_runs(NodeId gateway, Instant now, RunId but) {
   for (auto& [id, run] : runs_) {
     if (run.gateway == gateway && id != but && !run.ended) run.ended = now;
   }
+}
+
+void Directory::end_successions(Instant now) {
+  for (auto& [id, run] : runs_) run.is_bequeathed &= run.ended && now - *run.ended < kSuccession;
 }
 
 void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most, bool with_runs) {
@@ -116,6 +126,7 @@ Update describe_run(RunId id, const Directory::Run& run, Instant now) {
   update.set_run(id.value);
   update.set_gateway(run.gateway.value);
   update.set_position(run.position);
+  update.set_is_bequeathed(run.is_bequeathed);
   if (run.ended)
     update.set_ended_ms_ago(static_cast<std::uint32_t>(std::max(0.0, to_milliseconds(now - *run.ended))));
   return update;

@@ -43,14 +43,17 @@ class Directory {
 
   /// How long the flows of an ended run are kept, so that their clients can be reset.
   static constexpr Duration kAfterlife = 30min;
+  /// How long its clients are spared that for a successor. It outlasts a site's RecentFlows.
+  static constexpr Duration kSuccession = 30s;
 
   struct Run {
     NodeId gateway;
     Flows flows;
     filter::CookieKeys keys;
     std::uint64_t position = 0;
-    bool complete = false;  ///< A whole snapshot has arrived.
-    bool awaited = false;   ///< A new session has begun, and its snapshot is still to come.
+    bool complete = false;       ///< A whole snapshot has arrived.
+    bool awaited = false;        ///< A new session has begun, and its snapshot is still to come.
+    bool is_bequeathed = false;  ///< It has ended in a hand-over, within kSuccession.
     std::optional<Instant> ended;
     std::optional<Flows> unconfirmed;  ///< While a snapshot arrives: older flows that it has yet to repeat.
   };
@@ -63,6 +66,7 @@ class Directory {
   /// Notes a new session with a run, which ends the other runs of its gateway.
   void begin_session(NodeId gateway, RunId run, Instant now);
   void end_runs(NodeId gateway, Instant now, RunId but = {});
+  void end_successions(Instant now);
   /// Forgets up to `most` flows of the chosen runs, the first to end first, and `with_runs` each such run
   /// once it has none. A run that stays known, though empty, is not copied again from a node that offers it.
   void forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most, bool with_runs = false);

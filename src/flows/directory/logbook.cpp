@@ -60,6 +60,7 @@ void Logbook::read(Directory& others, Instant now) {
        update.Clear()) {
     if (update.gateway() != self.value) continue;
     update.clear_ended_ms_ago();
+    update.clear_is_bequeathed();
     if (others.find_run({update.run()}) == nullptr) others.end_runs(self, end += 10ms);
     others.apply(update, now);
   }

@@ -29,7 +29,8 @@ void Publisher::flush() {
   if (!pending_.empty()) publish(false);
 }
 
-void Publisher::retire(Instant now) {
+void Publisher::retire(Instant now, bool has_successor) {
+  own_.is_bequeathed = has_successor;
   own_.ended = now;
   publish(false);
 }

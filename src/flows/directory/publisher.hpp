@@ -24,7 +24,7 @@ class Publisher {
   /// mesh, so that a gateway sends at most 10,000 updates a second.
   [[nodiscard]] Duration gathering_time() const { return subscribers_.size() * 100us; }
   /// Announces the end of this run.
-  void retire(Instant now);
+  void retire(Instant now, bool has_successor = false);
   void set_keys(const filter::CookieKeys& keys);
 
   void handle_session(const mesh::Peer& peer);

@@ -50,6 +50,7 @@ void Subscriber::take_copy(NodeId holder, const Update& update, Instant now) {
 }
 
 void Subscriber::tick(Instant now) {
+  directory_.end_successions(now);
   // A copy may come from a holder that has not heard of the restart.
   directory_.end_runs(mesh_.self(), now);
   for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {

@@ -58,6 +58,12 @@ class ConnectionTable {
   /// Call every kTickPeriod, with the share of that time in which this thread had nothing to do.
   void tick(Instant now, double idle_share = 1);
 
+  /// As in ShardEnd. They are in parking.cpp.
+  [[nodiscard]] bool can_park(FlowId id) const;
+  [[nodiscard]] bool park(FlowId id, parked::Flow& out, Instant now);
+  std::optional<Connection> resume(const parked::Flow& saved, size_t service, Instant now);
+
+  [[nodiscard]] bool holds(const packet::Flow& flow) const { return flows_.contains(flow); }
   ReplyRouter& router() { return router_; }
   StallWatch& stalls() { return stalls_; }
   HybridTcp& tcp() { return tcp_; }

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "flows/directory/changes.hpp"
 #include "flows/gateway/closed_flows.hpp"
 
 namespace seawall::flows {
@@ -35,6 +36,11 @@ GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, c
       started_(now) {
   if (!logbook.empty()) logbook_.emplace(logbook, publisher_, others_, now);
   publisher_.set_keys(keys_.keys());
+}
+
+void GatewayLogic::inherit(RunId predecessor, std::string_view flows) {
+  others_.forget([=](RunId id, const Directory::Run&) { return id == predecessor; }, SIZE_MAX);
+  for (const Change& change : view_changes(flows)) publisher_.open(change.flow(), change.cookie);
 }
 
 void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {

@@ -27,6 +27,7 @@ class GatewayLogic {
   ShardRoster& shards() { return shards_; }
   Publisher& publisher() { return publisher_; }
   [[nodiscard]] Room room() const { return room_; }
+  void inherit(RunId predecessor, std::string_view flows);
 
  private:
   [[nodiscard]] size_t living_flows() const;

@@ -45,6 +45,8 @@ class Tracker {
   [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_ && our_window_is_open_; }
   /// Whether a segment from the client says that all it has sent has come.
   [[nodiscard]] bool is_all_clear(const packet::TcpPacket& segment) const;
+  /// For a connection that another process has had.
+  void note_earlier_data() { client_has_sent_ = true; }
   void forget_missing_bytes() { client_sent_ = arrived_; }
   [[nodiscard]] bool client_has_sent() const { return client_has_sent_; }
   [[nodiscard]] bool client_has_room() const { return client_window_is_open_; }

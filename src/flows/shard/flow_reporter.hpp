@@ -19,6 +19,8 @@ class FlowReporter {
     append_change(pending_, true, flow, cookie);
     last_opened_ = id;
   }
+  /// For one that the supervisor has published already. Those come first.
+  void inherit(FlowId id) { last_opened_ = last_published_ = id; }
   void close(const packet::Flow& flow, std::uint32_t cookie) { append_change(pending_, false, flow, cookie); }
 
   void flush() {

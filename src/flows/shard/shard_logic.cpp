@@ -46,8 +46,9 @@ void ShardLogic::obey(const shard::Orders& orders, Instant now) {
   std::memcpy(&keys, orders.keys().data(), sizeof keys);
   cookies_.set_keys(keys);
   if (!std::exchange(has_orders_, true)) {
-    for (const Change& change : view_changes(orders.orphans()))
-      orphans_.add(change.flow(), change.cookie, now);
+    for (const Change& change : view_changes(orders.orphans())) {
+      if (!connections_.holds(change.flow())) orphans_.add(change.flow(), change.cookie, now);
+    }
   }
   for (const Change& change : view_changes(orders.contested())) {
     orphans_.forget(change.flow());

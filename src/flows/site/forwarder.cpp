@@ -106,6 +106,7 @@ void Forwarder::deliver(const KnownFlows::Owner& owner, const Frame& frame, cons
                         Instant now) {
   const packet::Flow flow = segment.inbound_flow();
   const bool acknowledges = (segment.flags & (packet::kAck | packet::kRst)) == packet::kAck;
+  if (owner.fate == Fate::handing_over) return;  // its client will send it again
   if (is_gone(owner.fate)) {
     if (!acknowledges) return;
     reset_.add();

@@ -11,9 +11,10 @@ namespace seawall::flows {
 
 enum class Fate : std::uint8_t {
   alive,
-  unknown,  ///< We cannot reach it, but the fault may be ours.
-  dead,     ///< A quorum cannot reach it either. It may yet wake.
-  ended,    ///< It retired, or its gateway has restarted.
+  unknown,       ///< We cannot reach it, but the fault may be ours.
+  dead,          ///< A quorum cannot reach it either. It may yet wake.
+  ended,         ///< It retired, or its gateway has restarted.
+  handing_over,  ///< It has ended, and its gateway's next run is about to claim its connections.
 };
 const char* name_of(Fate fate);
 

@@ -36,6 +36,32 @@ std::unique_ptr<TcpConnection> HybridTcp::open(const TcpState& state, Instant no
   return connection;
 }
 
+std::unique_ptr<TcpConnection> HybridTcp::resume(const TcpState& state, ByteView unacknowledged,
+                                                 Instant now) {
+  auto connection = open(state, now);
+  connection->fast_.send(unacknowledged, now, output_at(now));
+  watch(*connection);
+  return connection;
+}
+
+std::optional<TcpState> HybridTcp::park(const packet::Flow& flow, std::string& unacknowledged, Instant now) {
+  const auto found = connections_.find(flow);
+  if (found == connections_.end()) return std::nullopt;
+  TcpConnection& connection = *found->second;
+  if (!connection.unread_.empty()) return std::nullopt;
+  detach(connection);
+  if (connection.is_in_kernel())
+    return KernelTcp::park(connection.socket_, connection.fast_.state(now), unacknowledged);
+  unacknowledged = as_text(connection.fast_.unacknowledged());
+  return connection.fast_.state(now);
+}
+
+bool HybridTcp::kernel_is_busy_with(const packet::Flow& flow) const {
+  const auto found = connections_.find(flow);
+  return found != connections_.end() && found->second->is_in_kernel() &&
+         KernelTcp::is_busy(found->second->socket_);
+}
+
 void HybridTcp::receive(const packet::TcpPacket& segment, ByteView ip, Instant now) {
   const auto found = connections_.find(segment.inbound_flow());
   if (found == connections_.end()) return receive_after_close(segment, ip, now);

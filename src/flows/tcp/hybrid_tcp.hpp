@@ -24,6 +24,13 @@ class HybridTcp {
 
   /// Reset any older connection on these ports first.
   std::unique_ptr<TcpConnection> open(const TcpState& state, Instant now);
+  /// The same for what park() gave another process.
+  std::unique_ptr<TcpConnection> resume(const TcpState& state, ByteView unacknowledged, Instant now);
+  /// Lets go of a connection without a word to its client. Its user must have read all. Nothing if it is
+  /// closing, or the kernel is busy with it.
+  std::optional<TcpState> park(const packet::Flow& flow, std::string& unacknowledged, Instant now);
+  /// See KernelTcp::is_busy().
+  [[nodiscard]] bool kernel_is_busy_with(const packet::Flow& flow) const;
 
   void receive(const packet::TcpPacket& segment, ByteView ip, Instant now);
   /// A "too big" error about one of that flow's packets.

@@ -1,6 +1,7 @@
 #include "flows/tcp/kernel_tcp.hpp"
 
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -63,6 +64,33 @@ bool holds_no_bytes(int socket) {
   std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
   return get(socket, SO_MEMINFO, memory, SOL_SOCKET) && memory[SK_MEMINFO_RMEM_ALLOC] == 0 &&
          memory[SK_MEMINFO_WMEM_QUEUED] == 0;
+}
+
+constexpr int kMostParkedBytes = 65536;
+
+int queued(int socket, int queue) {
+  int bytes = 0;
+  ::ioctl(socket, queue, &bytes);
+  return bytes;
+}
+
+/// Leaves an established socket in repair mode, at its send queue. `acknowledged` becomes the end of that.
+std::optional<TcpState> freeze(int socket, TcpState state) {
+  tcp_info info{};
+  if (!get(socket, TCP_INFO, info) || info.tcpi_state != TCP_ESTABLISHED) return std::nullopt;
+  tcp_repair_window window{};
+  std::uint32_t timestamp = 0;
+  if (!set(socket, TCP_REPAIR, TCP_REPAIR_ON) || !set<int>(socket, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE) ||
+      !get(socket, TCP_QUEUE_SEQ, state.received) || !set<int>(socket, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE) ||
+      !get(socket, TCP_QUEUE_SEQ, state.acknowledged) || !get(socket, TCP_REPAIR_WINDOW, window) ||
+      !get(socket, TCP_TIMESTAMP, timestamp)) {
+    set(socket, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+    return std::nullopt;
+  }
+  state.client_window = window.snd_wnd;
+  state.mss = std::min<size_t>(state.mss, info.tcpi_snd_mss + (state.timestamp ? kTimestampBytes : 0));
+  if (state.timestamp) state.timestamp = (timestamp + 2) & ~1U;
+  return state;
 }
 
 }  // namespace
@@ -148,22 +176,22 @@ void KernelTcp::repeat_clients_fin(const TcpState& state) const {
 }
 
 std::optional<TcpState> KernelTcp::retire(int socket, TcpState state) {
-  tcp_info info{};
-  if (!get(socket, TCP_INFO, info) || info.tcpi_state != TCP_ESTABLISHED || !holds_no_bytes(socket))
-    return std::nullopt;
-  tcp_repair_window window{};
-  std::uint32_t timestamp = 0;
-  if (!set(socket, TCP_REPAIR, TCP_REPAIR_ON) || !set<int>(socket, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE) ||
-      !get(socket, TCP_QUEUE_SEQ, state.received) || !set<int>(socket, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE) ||
-      !get(socket, TCP_QUEUE_SEQ, state.acknowledged) || !get(socket, TCP_REPAIR_WINDOW, window) ||
-      !get(socket, TCP_TIMESTAMP, timestamp)) {
-    set(socket, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
-    return std::nullopt;
-  }
-  state.client_window = window.snd_wnd;
-  state.mss = std::min<size_t>(state.mss, info.tcpi_snd_mss + (state.timestamp ? kTimestampBytes : 0));
-  if (state.timestamp) state.timestamp = (timestamp + 2) & ~1U;
-  return state;
+  return holds_no_bytes(socket) ? freeze(socket, state) : std::nullopt;
+}
+
+bool KernelTcp::is_busy(int socket) {
+  return queued(socket, SIOCOUTQNSD) > 0 || queued(socket, SIOCOUTQ) > kMostParkedBytes;
+}
+
+std::optional<TcpState> KernelTcp::park(int socket, TcpState state, std::string& unacknowledged) {
+  auto frozen = is_busy(socket) || queued(socket, SIOCINQ) > 0 ? std::nullopt : freeze(socket, state);
+  if (!frozen) return std::nullopt;
+  std::array<char, size_t{2} * kMostParkedBytes> bytes;  // the first segment may be partly acknowledged
+  const ssize_t count = ::recv(socket, bytes.data(), bytes.size(), MSG_PEEK | MSG_DONTWAIT);
+  if (count < 0 || count > std::ssize(bytes)) return std::nullopt;
+  unacknowledged.assign(bytes.data(), count);
+  frozen->acknowledged -= count;
+  return frozen;
 }
 
 void KernelTcp::write(ByteView packet) const {

@@ -30,6 +30,10 @@ class KernelTcp {
   /// If the socket is established and holds no bytes, brings `state` up to date. It must then be closed,
   /// which sends nothing.
   [[nodiscard]] static std::optional<TcpState> retire(int socket, TcpState state);
+  /// Whether it has more on the way than the fast path could take over.
+  [[nodiscard]] static bool is_busy(int socket);
+  /// As retire(), for any that is not busy and has been read. Its client must repeat what came beyond a gap.
+  [[nodiscard]] static std::optional<TcpState> park(int socket, TcpState state, std::string& unacknowledged);
 
   void write(ByteView packet) const;
   /// The kernel's next packet, good until the next call. Empty if there is none.

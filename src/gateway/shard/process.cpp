@@ -7,6 +7,7 @@
 #include "base/landlock.hpp"
 #include "flows/shard_end.hpp"
 #include "gateway/gateway.hpp"
+#include "gateway/handover/shard_end.hpp"
 #include "gateway/shard/client_transport.hpp"
 #include "gateway/shard/shard.hpp"
 #include "proxy/descriptor_budget.hpp"
@@ -46,6 +47,7 @@ void run_shard() {
   tunnel.emplace(node.loop(), node.mesh(), node.config(), std::move(spent_cookies),
                  proxy::DescriptorBudget::of_this_process().client_sockets,
                  flows::ShardEnd::Handlers{admit, accept});
+  handover::ShardEnd handover(node, shard, *tunnel);
   node.run();
 }
 

@@ -162,6 +162,13 @@ class RequestAdmitter::Case final : public proxy::Ticket {
  private:
   void consider(proxy::Query query) override {
     const Instant now = Clock::now();
+    if (query.is_inherited) {
+      request_ = admitter_.describe(query, now);
+      admission_.occupy(request_);
+      has_place_ = true;
+      ++admitter_.report_.levels.at_applications;
+      return decide({});
+    }
     is_open_ = true;
     ++admitter_.report_.levels.requests;
     admitter_.report_.counts.later_requests += query.is_first || query.passage != nullptr ? 0 : 1;

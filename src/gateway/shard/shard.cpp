@@ -4,6 +4,7 @@
 #include "gateway/partners.hpp"
 #include "proxy/descriptor_budget.hpp"
 #include "proxy/keys/stored_answer.hpp"
+#include "proxy/parked.pb.h"
 
 namespace seawall::gateway {
 
@@ -97,6 +98,13 @@ void Shard::accept(std::uint64_t flow, const Endpoint& client, size_t service,
   const std::string& name = node_.config().services[service].name;
   admission_.on_opened(flow, client.address, server_.can_evict(name));
   server_.adopt(flow, name, client, std::move(transport), is_protected(client.address));
+}
+
+void Shard::resume(std::uint64_t flow, const Endpoint& client, std::unique_ptr<proxy::Transport> transport,
+                   const proxy::parked::Connection& state, UniqueFd application) {
+  admission_.on_opened(flow, client.address, server_.can_evict(state.service()));
+  server_.adopt(flow, state.service(), client, std::move(transport), is_protected(client.address), &state,
+                std::move(application));
 }
 
 void Shard::report_soon() {

@@ -22,6 +22,17 @@ class Shard {
   /// For those transports.
   proxy::Poller& poller() { return server_.poller(); }
 
+  // For a hand-over.
+
+  /// As accept(), with no need of admit().
+  void resume(std::uint64_t flow, const Endpoint& client, std::unique_ptr<proxy::Transport> transport,
+              const proxy::parked::Connection& state, UniqueFd application);
+  proxy::Server& server() { return server_; }
+  /// Whether an answer has yet to reach the ledger, or the home of a guest.
+  [[nodiscard]] bool has_unstored_outcomes() const {
+    return ledger_.has_unstored_outcomes() || router_.has_backlog();
+  }
+
  private:
   void obey(const ipc::Message& message);
   [[nodiscard]] bool is_protected(const IpAddress& source) const;

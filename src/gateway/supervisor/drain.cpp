@@ -6,8 +6,6 @@ namespace seawall::gateway {
 namespace {
 
 constexpr int kMostQuietSpells = 20;
-constexpr Duration kStragglers = 2s;
-constexpr Duration kLongestForTransfers = 11min;
 /// What they can add to the last stage, in which a lone gateway serves nobody else.
 constexpr Duration kLastForTransfers = 30s;
 

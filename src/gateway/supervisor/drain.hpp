@@ -13,6 +13,9 @@ namespace seawall::gateway {
 
 class Drain {
  public:
+  static constexpr Duration kStragglers = 2s;
+  static constexpr Duration kLongestForTransfers = 11min;
+
   enum class Stage : std::uint8_t {
     waiting,   ///< Each answer closes its connection. New ones are taken only if no other gateway has room.
     shutting,  ///< Sites are told to send no more, and the handshakes that they began are taken.

@@ -1,6 +1,7 @@
 #include "gateway/gateway.hpp"
 
 #include "flows/gateway_end.hpp"
+#include "gateway/handover/restarts.hpp"
 #include "gateway/supervisor/supervisor.hpp"
 #include "rollout/gateway_end.hpp"
 #include "steering/gateway_end.hpp"
@@ -16,7 +17,7 @@ constexpr Duration kLedgerPatience = 60s;
 
 class Gateway {
  public:
-  explicit Gateway(const node::Directories& directories)
+  Gateway(const node::Directories& directories, const Path& program, std::optional<Legacy> legacy)
       : node_(config::Role::gateway, directories),
         rules_(node_, [this] { return sample_clients(); }),
         store_witness_(node_),
@@ -24,6 +25,7 @@ class Gateway {
         // file.
         supervisor_(node_, {"/proc/self/exe", kShardCommand}, supervisor_handlers()),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), directories.state),
+        restarts_(node_, supervisor_, tunnels_, program, std::move(legacy)),
         farewell_(node_.loop(), [this](Instant) { say_farewell(); }) {
     supervisor_.shards().on_start([this](ipc::ShardId shard) {
       const UniqueFd spent_cookies = tunnels_.spent_cookies(shard.index);
@@ -34,17 +36,16 @@ class Gateway {
     node_.add_metrics([this](node::Metrics& metrics) { tunnels_.collect(metrics); });
     node_.on_shutdown([this](std::function<void()> done) {
       done_ = std::move(done);
-      supervisor_.drain([this] {
-        supervisor_.ledger().resign();
-        drained_ = Clock::now();
-        farewell_.set(Clock::now() + kLastWords);
-      });
+      restarts_.give_way_to([this] { drain(); });
     });
   }
 
-  void run() {
+  std::optional<Legacy> run() {
     node_.notify_ready();
+    hold_signals(false);
     node_.run();
+    hold_signals(true);
+    return restarts_.take_legacy();
   }
 
  private:
@@ -60,6 +61,14 @@ class Gateway {
     return {sockets.count(), sockets.sample(rollout::kMaxSampledClients)};
   }
 
+  void drain() {
+    supervisor_.drain([this] {
+      supervisor_.ledger().resign();
+      drained_ = Clock::now();
+      farewell_.set(Clock::now() + kLastWords);
+    });
+  }
+
   void say_farewell() {
     if (retired_ && supervisor_.ledger().has_unstored_outcomes() && Clock::now() - drained_ < kLedgerPatience)
       return farewell_.set(Clock::now() + 300ms);
@@ -73,6 +82,7 @@ class Gateway {
   store::GatewayEnd store_witness_;
   Supervisor supervisor_;
   flows::GatewayEnd tunnels_;
+  Restarts restarts_;
   Timer farewell_;
   std::function<void()> done_;
   Instant drained_;
@@ -82,7 +92,11 @@ class Gateway {
 }  // namespace
 
 void run(const node::Directories& directories) {
-  Gateway(directories).run();
+  // Read now: once an upgrade has replaced the file, the link names a deleted one.
+  const Path program = std::filesystem::read_symlink("/proc/self/exe");
+  hold_signals(true);
+  auto legacy = Gateway(directories, program, take_legacy()).run();
+  if (legacy) become_successor(program, std::move(*legacy));
 }
 
 }  // namespace seawall::gateway

@@ -200,7 +200,7 @@ std::vector<bool> Supervisor::share_conditions() {
   proxy::wire::Conditions& conditions = *orders.mutable_conditions();
   *conditions.mutable_ticket_keys() = ticket_keys_.usable(Clock::now());
   conditions.set_workers(shards_.size());
-  conditions.set_draining(drain_ || is_dismissed_);
+  conditions.set_draining(drain_ || is_dismissed_ || stance_ == Stance::leaving);
   conditions.set_crowded(admission_.supervisor().is_short_of_connections());
   conditions.set_closing(has_reached(Drain::Stage::closing));
   const auto findings = applications_.health().findings();
@@ -256,10 +256,10 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   const double most_connections =
       std::min<double>(node_.config().gateway.max_connections, shards_.size() * connections_per_shard());
   const bool serves = has_started_ && shards_.ready_count() > 0;
-  const bool shut = !serves || std::ranges::count(healthy, true) == 0 ||
+  const bool shut = !serves || stance_ == Stance::shut || std::ranges::count(healthy, true) == 0 ||
                     has_reached(Drain::Stage::shutting) || admission_.connections() >= most_connections;
-  const bool takes_requests =
-      serves && !is_dismissed_ && !has_reached(Drain::Stage::shutting) && ledger_.available();
+  const bool takes_requests = serves && stance_ == Stance::open && !is_dismissed_ &&
+                              !has_reached(Drain::Stage::shutting) && ledger_.available();
   // Guests use its share while it waits for its own clients, and are no reason to wait.
   const bool stays = !drain_ || admission_.connections() > 0;
   // Connections are not spread quite evenly over the shards, and some rest in their pools.
@@ -285,6 +285,8 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
     if (const auto regulars = regulars_.for_sites(node_.config().gateway.partners, Clock::now()))
       handlers_.on_regulars(*regulars);
   }
+  can_serve_ = takes_requests && (admission_.hosts() > 0 || (admission_.supervisor().share().total() > 0 &&
+                                                             missing_applications().empty()));
   handlers_.on_room(std::move(room));
 }
 

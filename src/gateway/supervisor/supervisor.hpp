@@ -42,6 +42,12 @@ class Supervisor {
   /// longer is in vain.
   void drain(std::function<void()> on_drained);
 
+  /// For a hand-over. `leaving` is as the first stage of a drain, and `shut` takes no new client or guest.
+  enum class Stance : std::uint8_t { open, leaving, shut };
+  void set_stance(Stance stance) { stance_ = stance; }
+  /// Whether it has started far enough for a request to run, here or on a detour.
+  [[nodiscard]] bool can_serve() const { return can_serve_; }
+
   ipc::ShardPool& shards() { return shards_; }
   admission::SupervisorEnd& admission() { return admission_; }
   ledger::Ledger& ledger() { return ledger_; }
@@ -92,6 +98,8 @@ class Supervisor {
   KnownAddresses known_addresses_{node_};
   Dismissal dismissal_{node_};
   bool is_dismissed_ = false;
+  Stance stance_ = Stance::open;
+  bool can_serve_ = false;
   bool has_had_site_ = false;
   bool has_started_ = false;  // all its shards have been ready
   std::optional<Drain> drain_;

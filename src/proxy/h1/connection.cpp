@@ -1,6 +1,7 @@
 #include "proxy/h1/connection.hpp"
 
 #include "proxy/h1/reply.hpp"
+#include "proxy/parked.pb.h"
 #include "proxy/request/exchange.hpp"
 #include "proxy/tls/hello_reader.hpp"
 
@@ -9,6 +10,8 @@ namespace {
 
 /// A new connection has this long to speak, even if the gateway is closing or crowded.
 constexpr Duration kFirstRequestSoon = 5s;
+/// It leaves time for a refusal within 2 s.
+constexpr Duration kBriefHold = 1250ms;
 constexpr Duration kLinger = 10s;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
 /// After so many in a row the connection is closed, which costs a client with a backlog only a handshake.
@@ -19,7 +22,7 @@ constexpr int kUsualPipeline = 4;
 
 Connection::Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
                        bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat,
-                       std::vector<Seat*>& ended)
+                       std::vector<Seat*>& ended, const parked::Connection* inherited)
     : ClientConnection(std::move(service), client_address, seat),
       context_(context),
       is_exempt_(is_exempt),
@@ -27,7 +30,17 @@ Connection::Connection(Context& context, std::shared_ptr<Service> service, const
       client_(std::move(transport), nullptr),
       task_(run(ended)) {
   client_.attach(&fiber_);
-  client_.rank(service_->tls && !is_exempt_ ? Poller::Rank::handshake : Poller::Rank::request);
+  if (inherited != nullptr) {
+    client_.resume(inherited->client());
+    hold_ = Hold::brief;
+    if (inherited->http().has_held_since_ns())
+      held_since_ = Instant(Duration(inherited->http().held_since_ns()));
+    is_established_ = inherited->http().is_established();
+    used_ = inherited->http().was_used();
+    idle_since_ -= std::chrono::milliseconds(inherited->http().idle_ms());
+  }
+  client_.rank(service_->tls && !is_exempt_ && !is_established_ ? Poller::Rank::handshake
+                                                                : Poller::Rank::request);
   task_.start();
 }
 
@@ -84,6 +97,22 @@ bool Connection::holds_drain() {
   return exchange_->holds_drain();
 }
 
+ClientConnection::Rest Connection::rest() {
+  if (exchange_ != nullptr) return exchange_->holds_drain() ? Rest::busy : Rest::endless;
+  // One that is closing has only to deliver its last answer. The FIN counts as a byte.
+  if (is_ending_) return client_.unacknowledged_bytes() > 1 ? Rest::busy : Rest::endless;
+  return Rest::at_rest;
+}
+
+bool Connection::park(parked::Connection& state, int& /*socket*/) {
+  parked::Connection::Http& http = *state.mutable_http();
+  http.set_is_established(is_established_);
+  if (held_since_ != Fiber::kNever) http.set_held_since_ns(held_since_.time_since_epoch() / 1ns);
+  http.set_was_used(used_);
+  http.set_idle_ms((Clock::now() - idle_since_) / 1ms);
+  return !is_established_ || (client_.receive_all() && client_.park(*state.mutable_client()));
+}
+
 Task<> Connection::run(std::vector<Seat*>& ended) {
   const Ending served = co_await serve();
   const Ending ending = cut_for_.value_or(served);
@@ -99,9 +128,12 @@ Task<> Connection::run(std::vector<Seat*>& ended) {
 }
 
 Task<Ending> Connection::serve() {
-  std::optional<Ending> ending = co_await shake_hands();
-  is_established_ = !ending;
-  check_credentials();
+  std::optional<Ending> ending;
+  if (!is_established_) {
+    ending = co_await shake_hands();
+    is_established_ = !ending;
+    check_credentials();
+  }
   while (!ending) {
     const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
     ending = co_await await_request();
@@ -174,6 +206,15 @@ Task<std::optional<Ending>> Connection::await_request() {
   bool may_skip_empty_line = used_;  // some clients send one after a body
   while (!banned_) {
     if (client_.input.view() == "\r\n" && std::exchange(may_skip_empty_line, false)) client_.input.consume(2);
+    if (hold_ != Hold::none && !client_.input.empty()) {
+      lookahead_.reset();  // which frees the keys that it has claimed
+      held_since_ = std::min(held_since_, Clock::now());
+      const Instant end = hold_ == Hold::brief ? held_since_ + kBriefHold : Fiber::kNever;
+      if (Clock::now() < end) {
+        co_await fiber_.wait(end);
+        continue;
+      }
+    }
     if (!client_.input.empty()) co_return std::nullopt;
     const Io result = client_.try_receive();
     if (result == Io::done) continue;
@@ -206,6 +247,8 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
   const CertifiedClient* certified = client_.certified_client();
   H1Request request(context_, fiber_, client_, client_address_, lookahead_);
+  if (held_since_ != Fiber::kNever)
+    request.held_for = Clock::now() - std::exchange(held_since_, Fiber::kNever);
   H1Reply reply(context_, request, client_);
   Exchange exchange(context_, service_, fiber_, request, reply,
                     {client_address_, service_->endpoint, client_.uses_tls(),

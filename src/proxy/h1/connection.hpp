@@ -16,15 +16,18 @@ class H1Request;
 class Connection final : public ClientConnection {
  public:
   /// `service` is any at its endpoint. An exempt client never gives way. When the connection is over it adds
-  /// its seat to `ended`, and can be destroyed.
+  /// its seat to `ended`, and can be destroyed. An inherited one begins held.
   Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
-             bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended);
+             bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended,
+             const parked::Connection* inherited = nullptr);
 
   void evict(bool must_hurry) override;
   void review(Instant now) override;
   [[nodiscard]] bool is_idle() const override { return exchange_ == nullptr; }
   [[nodiscard]] bool awaits_name() const override;
   [[nodiscard]] bool holds_drain() override;
+  [[nodiscard]] Rest rest() override;
+  [[nodiscard]] bool park(parked::Connection& state, int& socket) override;
 
  private:
   Task<> run(std::vector<Seat*>& ended);
@@ -64,6 +67,7 @@ class Connection final : public ClientConnection {
   std::uint8_t ignored_refusals_ = 0;
   Instant idle_since_ = Clock::now();
   Instant leaving_since_ = Fiber::kNever;  // once it has been evicted, or has lapsed
+  Instant held_since_ = Fiber::kNever;     // its next request
   Instant certified_until_ = Fiber::kNever;
   Exchange* exchange_ = nullptr;  // while it runs, as is the next
   const H1Request* request_ = nullptr;

@@ -10,6 +10,7 @@
 #include "base/unique_fd.hpp"
 #include "proxy/io/poller.hpp"
 #include "proxy/io/transport.hpp"
+#include "proxy/parked.hpp"
 #include "proxy/tls/context.hpp"
 
 namespace seawall::proxy {
@@ -70,6 +71,12 @@ class Stream {
   [[nodiscard]] bool is_closing() const;
   /// This end of a connection to an application. Only the first call asks the kernel.
   const Endpoint& own_end();
+
+  /// Adds all that has arrived to `input`. False if the peer has ended the connection.
+  bool receive_all();
+  /// Gives away all but its transport, for resume() in another process. False if its TLS cannot go on there.
+  [[nodiscard]] bool park(parked::Stream& state);
+  void resume(const parked::Stream& state);
 
   /// Transport describes these.
   void rank(Poller::Rank rank) { transport_->rank(rank); }

@@ -80,8 +80,8 @@ Task<Next> Exchange::serve() {
     service_ = newest_service_;
     if (const auto trouble = check_host()) co_return co_await refuse(*trouble);
   }
-  asked_ = Clock::now();
-  ask();
+  asked_ = Clock::now() - request_.held_for;
+  ask(request_.held_for);
   co_return co_await obey_verdict();
 }
 

@@ -72,6 +72,8 @@ class IncomingRequest {
   /// read.
   virtual std::unique_ptr<Ticket> take_early_ticket() { return nullptr; }
 
+  Duration held_for{};  ///< By a hand-over. It counts as a wait for admission.
+
  protected:
   IncomingRequest(Context& context, Fiber& fiber, const IpAddress& address)
       : sockets_(context.sockets), fiber_(fiber), address_(address), held_(context, address) {}

@@ -2,6 +2,7 @@
 
 #include <absl/hash/hash.h>
 
+#include "proxy/parked.pb.h"
 #include "proxy/tcp/proxy_header.hpp"
 #include "proxy/tcp/pump.hpp"
 
@@ -24,7 +25,7 @@ bool has_failed(const Stream& end, const Pump& in, const Pump& out) {
 
 Passthrough::Passthrough(Context& context, std::shared_ptr<Service> service, const Endpoint& client,
                          bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat,
-                         std::vector<Seat*>& ended)
+                         std::vector<Seat*>& ended, const parked::Connection* inherited, UniqueFd application)
     : ClientConnection(std::move(service), client.address, seat),
       context_(context),
       client_port_(client.port),
@@ -32,7 +33,7 @@ Passthrough::Passthrough(Context& context, std::shared_ptr<Service> service, con
       predates_drain_(!context.conditions.draining()),
       route_(absl::HashOf(service_->name)),
       client_(std::move(transport), nullptr),
-      task_(run(ended)) {
+      task_(run(inherited != nullptr ? resume(*inherited, std::move(application)) : serve(), ended)) {
   client_.attach(&fiber_);
   client_.reset_on_close(true);
   task_.start();
@@ -52,8 +53,23 @@ bool Passthrough::holds_drain() {
   return is_held_up_ && (predates_drain_ || context_.conditions.closing());
 }
 
-Task<> Passthrough::run(std::vector<Seat*>& ended) {
-  const Ending ending = co_await serve();
+ClientConnection::Rest Passthrough::rest() {
+  const bool is_open = application_ != nullptr && !client_.is_closing() && !application_->is_closing();
+  return is_open ? Rest::at_rest : Rest::busy;
+}
+
+bool Passthrough::park(parked::Connection& state, int& socket) {
+  parked::Connection::Passthrough& link = *state.mutable_passthrough();
+  link.set_application_address(application_address_.to_string());
+  link.set_sent_bytes(sent_bytes_);
+  link.set_age_ms((Clock::now() - began_) / 1ms);
+  socket = application_->socket();
+  return !has_lapsed_ && client_.receive_all() && client_.park(*state.mutable_client()) &&
+         application_->park(*link.mutable_application());
+}
+
+Task<> Passthrough::run(Task<Ending> service, std::vector<Seat*>& ended) {
+  const Ending ending = co_await std::move(service);
   ++context_.counters.endings(ending);
   if (context_.access_log.is_on()) {
     context_.access_log.add({.service = service_->name,
@@ -90,11 +106,40 @@ Task<Ending> Passthrough::serve() {
   if (!lease) co_return refuse(Refusal::no_application, Served::refused);
   context_.counters.service(service_->name).add(Served::answered, Clock::now() - began_);
   ticket->report_answered(0, std::nullopt);  // which spends its permit, and keeps its place in flight
-  Stream& application = lease->stream();
-  application.reset_on_close(true);
   if (service_->passthrough->proxy_protocol())
     client_.input.append(proxy_header({client_address_, client_port_}, service_->endpoint));
+  co_return co_await link(lease->stream(), lease->application());
+}
+
+// `state` lasts only until the first wait.
+Task<Ending> Passthrough::resume(const parked::Connection& state, UniqueFd socket) {
+  const parked::Connection::Passthrough& saved = state.passthrough();
+  sent_bytes_ = saved.sent_bytes();
+  began_ -= std::chrono::milliseconds(saved.age_ms());
+  client_.resume(state.client());
+  auto application = std::make_unique<Stream>(context_.poller, std::move(socket), nullptr);
+  Stream& stream = *application;
+  stream.resume(saved.application());
+  stream.attach(&fiber_);
+  const Endpoint address = Endpoint::parse(saved.application_address()).value();
+  const std::shared_ptr<Service> service = service_;  // its pool must outlive a reload
+  const std::optional<Pool::Lease> lease = service->pool.adopt(address, application);
+  const std::unique_ptr<Ticket> ticket = context_.admitter.new_ticket();
+  ticket->ask({.service = service->name,
+               .client = client_address_,
+               .route = route_,
+               .is_passthrough = true,
+               .is_inherited = true},
+              fiber_);
+  co_return co_await link(stream, address);
+}
+
+Task<Ending> Passthrough::link(Stream& application, Endpoint address) {
+  application.reset_on_close(true);
+  application_ = &application;
+  application_address_ = address;
   const Ending ending = co_await carry(application);
+  application_ = nullptr;
   for (Stream* end : {&client_, &application}) end->reset_on_close(ending != Ending::finished);
   context_.sockets.forget(application);
   co_return ending;
@@ -130,6 +175,10 @@ Task<Ending> Passthrough::carry(Stream& application) {
   Instant last_moved = Clock::now();
   std::optional<Instant> broke;
   while (!banned_) {
+    if (hold_ == Hold::firm && rest() == Rest::at_rest) {
+      co_await fiber_.wait(Fiber::kNever);
+      continue;
+    }
     const size_t received = up.run();
     const size_t sent = down.run();
     sent_bytes_ += sent;

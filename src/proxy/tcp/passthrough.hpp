@@ -14,17 +14,22 @@ class Passthrough final : public ClientConnection {
  public:
   /// When the connection is over it adds its seat to `ended`, and can be destroyed.
   Passthrough(Context& context, std::shared_ptr<Service> service, const Endpoint& client, bool is_exempt,
-              std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended);
+              std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended,
+              const parked::Connection* inherited = nullptr, UniqueFd application = {});
 
   /// It is ignored. No point loses nothing, and the service has a cap and fairness of its own.
   void evict(bool /*must_hurry*/) override {}
   void review(Instant now) override;
   [[nodiscard]] bool is_idle() const override { return false; }
   [[nodiscard]] bool holds_drain() override;
+  [[nodiscard]] Rest rest() override;
+  [[nodiscard]] bool park(parked::Connection& state, int& socket) override;
 
  private:
-  Task<> run(std::vector<Seat*>& ended);
+  Task<> run(Task<Ending> service, std::vector<Seat*>& ended);
   Task<Ending> serve();
+  Task<Ending> resume(const parked::Connection& state, UniqueFd socket);
+  Task<Ending> link(Stream& application, Endpoint address);
   Task<> deliver_rest();
   Ending refuse(Refusal refusal, Served served);
   Task<Ending> carry(Stream& application);
@@ -42,6 +47,8 @@ class Passthrough final : public ClientConnection {
   std::optional<Refusal> refusal_;
   std::uint64_t sent_bytes_ = 0;
   Stream client_;
+  Stream* application_ = nullptr;  // while they are linked
+  Endpoint application_address_;
   Task<> task_;
 };
 

@@ -10,6 +10,8 @@ class TlsLayer {
  public:
   /// `received` is what has been read from the transport already.
   TlsLayer(Transport& transport, TlsSession session, std::string_view received = {});
+  TlsLayer(Transport& transport, const parked::Tls& state);
+  [[nodiscard]] bool park(parked::Tls& state);
 
   /// Goes as far as it can without waiting. Data that came right behind the handshake is appended to `data`.
   Io shake_hands(std::string& data);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "proxy/parked.hpp"
 #include "proxy/tls/cipher_suite.hpp"
 
 namespace seawall::proxy {
@@ -40,6 +41,9 @@ class Records {
   enum class Reading : std::uint8_t { open, closed, failed };
 
   Records(const Terms& terms, const Secrets& secrets);
+  explicit Records(const parked::Records& state);
+  /// Gives its state away, once, and seals nothing more. False if the connection cannot go on from here.
+  [[nodiscard]] bool park(parked::Records& state);
 
   /// Takes whole records from the front of `bytes`, until reading() ends. Appends what they carry to `data`,
   /// and what must be said in return to `out`.

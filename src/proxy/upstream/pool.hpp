@@ -76,6 +76,14 @@ class Pool {
   /// empty if all fail, or little is left until `deadline`.
   Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline);
 
+  /// Counts a connection that another process opened. It leaves `stream` alone if the application is none of
+  /// its own.
+  std::optional<Lease> adopt(const Endpoint& application, std::unique_ptr<Stream>& stream) {
+    const auto member = std::ranges::find(members_, application, &Member::endpoint);
+    if (member == members_.end()) return std::nullopt;
+    return Lease(*this, *member, {std::move(stream), Clock::now()});
+  }
+
   /// Takes over what the pool from before a reload has learnt. That one lets no more connections rest.
   void succeed(Pool& old);
   /// Those that are left out are well.

@@ -18,6 +18,10 @@ bool Guest::holds_drain(const wire::Conditions& conditions) {
   return (predates_drain_ || conditions.closing()) && exchange_ != nullptr && exchange_->holds_drain();
 }
 
+bool Guest::is_endless() {
+  return exchange_ != nullptr && !exchange_->holds_drain();
+}
+
 Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,
                   std::vector<const Guest*>& ended) {
   ++context.counters.guests();

@@ -17,6 +17,8 @@ class Guest {
   Fiber& fiber() { return fiber_; }
   /// As for a client's connection.
   [[nodiscard]] bool holds_drain(const wire::Conditions& conditions);
+  /// Whether all that is left of it is an answer that has no end.
+  [[nodiscard]] bool is_endless();
 
  private:
   Task<> run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,

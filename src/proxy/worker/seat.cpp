@@ -13,6 +13,10 @@ void ClientConnection::ban() {
   fiber_.wake();
 }
 
+void ClientConnection::set_held(bool is_held) {
+  if (std::exchange(hold_, is_held ? Hold::firm : Hold::none) != Hold::none && !is_held) fiber_.wake();
+}
+
 void ClientConnection::follow(std::shared_ptr<Service> successor) {
   has_lapsed_ |= !successor;
   is_checked_ = false;

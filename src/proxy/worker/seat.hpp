@@ -5,6 +5,7 @@
 
 #include "base/address.hpp"
 #include "proxy/io/task.hpp"
+#include "proxy/parked.hpp"
 
 namespace seawall::proxy {
 
@@ -37,6 +38,19 @@ class ClientConnection {
   /// came during the drain counts only in the last stage, or a lone gateway would never get there.
   [[nodiscard]] virtual bool holds_drain() = 0;
 
+  /// How it stands for a hand-over to another process.
+  enum class Rest : std::uint8_t {
+    busy,     ///< It will come to rest, or end.
+    at_rest,  ///< It can be parked, if its TCP can.
+    endless,  ///< It will do neither.
+  };
+  /// While it is held, it begins nothing new.
+  void set_held(bool is_held);
+  [[nodiscard]] virtual Rest rest() = 0;
+  /// For one at rest, which must never run again. False if it cannot go on elsewhere. It may name a socket
+  /// that has to go with it.
+  [[nodiscard]] virtual bool park(parked::Connection& state, int& socket) = 0;
+
  protected:
   /// For a connection that has to go, to finish what is on its way.
   static constexpr Duration kGrace = 2s;
@@ -48,6 +62,8 @@ class ClientConnection {
   std::shared_ptr<Service> service_;
   IpAddress client_address_;
   bool banned_ = false;
+  /// A brief hold ends for each request when that has waited as long as it may.
+  enum class Hold : std::uint8_t { none, brief, firm } hold_ = Hold::none;
   bool is_checked_ = false;  ///< Against this version of its service.
   bool has_lapsed_ = false;  ///< So it takes no further request.
 };

@@ -212,18 +212,21 @@ void Server::wake_some_connections() {
 }
 
 void Server::adopt(std::uint64_t number, const std::string& service, const Endpoint& client,
-                   std::unique_ptr<Transport> transport, bool is_exempt) {
+                   std::unique_ptr<Transport> transport, bool is_exempt, const parked::Connection* inherited,
+                   UniqueFd application) {
   if (free_seats_.empty()) free_seats_.push_back(&seats_.emplace_back());
   Seat& seat = *free_seats_.back();
   free_seats_.pop_back();
   seat.number = number;
   if (VirtualHosts::Slot& slot = services_.at(service); slot->passthrough) {
-    seat.connection =
-        std::make_unique<Passthrough>(context_, slot, client, is_exempt, std::move(transport), seat, ended_);
+    seat.connection = std::make_unique<Passthrough>(context_, slot, client, is_exempt, std::move(transport),
+                                                    seat, ended_, inherited, std::move(application));
   } else {
     seat.connection = std::make_unique<Connection>(context_, slot, client.address, is_exempt,
-                                                   std::move(transport), seat, ended_);
+                                                   std::move(transport), seat, ended_, inherited);
   }
+  if (is_holding_) seat.connection->set_held(true);
+  if (inherited != nullptr) unreviewed_.push_back(&seat);
   sweeper_.set_no_later_than(Clock::now() + kSweepPeriod);
   request_turn();
 }
@@ -253,7 +256,7 @@ void Server::on_trial(const wire::BodyTrial& trial) {
 
 void Server::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening) {
   const auto service = services_.find(opening.service());
-  if (service == services_.end() || !takes_guest(*service->second, opening))
+  if (is_holding_ || service == services_.end() || !takes_guest(*service->second, opening))
     return pipe->close(to_string(Refusal::no_application));
   auto guest = std::make_unique<Guest>(context_, service->second, std::move(pipe), opening, ended_guests_);
   const Guest* key = guest.get();

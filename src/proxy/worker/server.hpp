@@ -51,7 +51,8 @@ class Server {
   /// `number` is the caller's name for the connection, and `service` is any at its endpoint. An exempt client
   /// never gives way.
   void adopt(std::uint64_t number, const std::string& service, const Endpoint& client,
-             std::unique_ptr<Transport> transport, bool is_exempt = false);
+             std::unique_ptr<Transport> transport, bool is_exempt = false,
+             const parked::Connection* inherited = nullptr, UniqueFd application = {});
   void receive(const detour::wire::Parcel& parcel);
   /// Drops that source's connections.
   void ban(const IpAddress& source);
@@ -62,6 +63,17 @@ class Server {
   void on_trial(const wire::BodyTrial& trial);
   /// Call it after anything but the poller has woken a connection.
   void request_turn();
+
+  // For a hand-over, in holding.cpp.
+
+  /// While it holds, no connection begins a request, and it takes no guest. Its end also frees inherited
+  /// connections.
+  void set_holding(bool is_holding);
+  /// Whether nothing is left that is worth waiting for. `can_park` speaks for a connection's transport.
+  [[nodiscard]] bool is_settled(const std::function<bool(std::uint64_t number)>& can_park);
+  /// Gives away the connections that are at rest, each with its application's socket or -1. The loop must
+  /// never run again.
+  void park(const std::function<void(std::uint64_t number, parked::Connection&, int socket)>& take);
 
   [[nodiscard]] bool is_closing() const { return context_.conditions.closing(); }
   [[nodiscard]] size_t connections() const { return seats_.size() - free_seats_.size(); }
@@ -103,6 +115,7 @@ class Server {
   absl::flat_hash_map<std::uint64_t, bool> newly_evicted_;  // whether each must hurry
   Instant next_lag_told_;
   bool is_transferring_ = false;
+  bool is_holding_ = false;
   bool turn_is_coming_ = false;
   Timer sweeper_;
   Timer alarm_;

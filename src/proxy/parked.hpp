@@ -1,0 +1,11 @@
+// The messages of parked.proto, for headers that only name them.
+#pragma once
+
+namespace seawall::proxy::parked {
+
+class Connection;
+class Records;
+class Stream;
+class Tls;
+
+}  // namespace seawall::proxy::parked
