@@ -9,7 +9,9 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "rules/backup.hpp"
+#include "rules/request_match.hpp"
 #include "rules/text.hpp"
+#include "rules/words.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -20,9 +22,15 @@ constexpr const char* kRuleHelp = R"(A rule is [allow|drop|count|limit RATE] PRE
   proto tcp|udp|icmp|N   sport A[-B]   dport A[-B]   flags syn,!ack
   length A[-B]   ttl A[-B]   fragments only|never   for 10m
 
+A request rule has the word "requests" in place of PREFIX, followed by any of:
+  service NAME   method NAME   path /v1/*   header NAME PATTERN   without NAME
+  account DIGEST   ja4 FINGERPRINT   from PREFIX   for 10m
+  and for a limit:   per account|address|ja4|path|header NAME   every 1m
+
 Examples:
   seawall rules add drop 192.0.2.0/24 for 1h
   seawall rules add limit 1000 198.51.100.7 flags syn
+  seawall rules add limit 10 requests method POST path /v1/tokens per account
   seawall rules add --list protected allow 203.0.113.0/24)";
 
 struct WriteOptions {
@@ -93,33 +101,48 @@ void write(Context& context, const WriteOptions& options, http::Request request)
   throw CLI::RuntimeError(1);
 }
 
+/// The shell has taken the quotes off a header's pattern.
+std::string rule_of(const WriteOptions& options) {
+  std::vector<std::string> words = options.words;
+  for (size_t i = 3; i < words.size(); ++i) {
+    const bool is_pattern = rules::is_word(words[i - 2], "header") && !rules::is_word(words[i - 3], "per");
+    if (is_pattern && !words[i].starts_with('"')) words[i] = rules::as_word(words[i]);
+  }
+  return fmt::to_string(fmt::join(words, " "));
+}
+
 /// The rule on the command line, or those of a file, as the API takes them.
 std::string changes_of(const WriteOptions& options, bool remove) {
   if (options.words.empty() == options.file.empty()) throw InputError("give either a rule or --file");
-  std::string text =
-      options.file.empty() ? fmt::to_string(fmt::join(options.words, " ")) : read_input(options.file);
+  std::string text = options.file.empty() ? rule_of(options) : read_input(options.file);
   if (options.file.empty()) rules::parse_change(text);
   if (!remove) return text;
   std::string removals;
-  for (const rules::Change& change : rules::parse_changes(text))
-    removals += rules::to_string({change.rule, true}) + "\n";
+  for (rules::Record& change : rules::parse_changes(text)) {
+    change.remove = true;
+    removals += rules::to_string(change) + "\n";
+  }
   return removals;
 }
 
 /// Removing a rule from the wrong list would otherwise look like success.
 void check_held_by_list(Context& context, const WriteOptions& options) {
-  const rules::Record wanted = rules::parse_change(fmt::to_string(fmt::join(options.words, " ")));
+  const rules::Record wanted = rules::parse_change(rule_of(options));
   const std::string list = rules::list_name(options.list);
   const Json held =
-      context.call("GET", "/v1/explain", {{"address", wanted.rule.match.source.address().to_string()}});
+      wanted.request
+          ? context.call("GET", "/v1/rules", {{"requests", "true"}})
+          : context.call("GET", "/v1/explain", {{"address", wanted.rule.match.source.address().to_string()}});
   std::vector<std::string> holders;
   for (const Json& rule : held.at("rules")) {
-    if (rules::parse_change(rule.at("rule").get<std::string>()).rule.match == wanted.rule.match)
+    if (compare_keys(rules::parse_change(rule.at("rule").get<std::string>()), wanted) == 0)
       holders.push_back(rule.at("list"));
   }
   if (std::ranges::count(holders, list) > 0) return;
   if (!holders.empty())
     throw InputError("that rule is not in '{}', but in: {}; see --list", list, fmt::join(holders, ", "));
+  if (wanted.request)
+    throw InputError("no request rule has exactly those conditions; see `seawall rules list`");
   throw InputError(
       "no rule has exactly that prefix and those conditions; `seawall explain` shows the ones that apply");
 }
@@ -266,6 +289,7 @@ void add_rules_commands(CLI::App& app, Context& context) {
 
   add_backup_commands(rules, context);
   add_rules_queries(app, rules, context);
+  add_request_rule_queries(rules, context);
 }
 
 }  // namespace seawall::cli

@@ -175,7 +175,7 @@ void Dataplane::publish(node::Node& node) {
   node.api().add_json("GET", "/v1/filter/counts", [&parts](const http::Request& /*request*/) {
     Json counts = Json::object();
     for (const RuleCount& count : parts.tables.rules().counts())
-      counts[rules::to_string({count.rule})] = count.packets;
+      counts[rules::to_string(rules::Change{count.rule})] = count.packets;
     return Json{{"rules", counts}, {"other_rules", load(parts.tables.state().scratch.uncounted_packets)}};
   });
   add_capture_api(node.api(), parts.watcher, parts.uplinks);

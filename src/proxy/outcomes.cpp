@@ -24,6 +24,9 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"misdirected", 421, true,
      "That host is not served on this connection. With TLS, the server name must be the same as the Host."},
     {"too_slow", 408, true, "The request did not arrive in time."},
+    {"blocked", 403, false,
+     "A rule of the service's operator refuses this request. This attempt was not carried out."},
+    {"rate_limited", 429, false, "Too many requests of this kind. This attempt was not carried out."},
     {"over_cap", 503, false, "The service is at its limit. The request was not carried out."},
     {"slow_down", 503, false,
      "Too many requests from this address, which did not wait as it was told to. The request was not carried "
@@ -87,7 +90,8 @@ Answer answer_for(Refusal refusal) {
   Answer answer = make_answer(words.status, "application/json", json_for(words));
   answer.head.set("Cache-Control", "no-store");
   answer.head.set("Seawall-Status", words.name);
-  if (words.status == 503 || refusal == Refusal::key_running || refusal == Refusal::key_held)
+  if (words.status == 503 || words.status == 429 || refusal == Refusal::key_running ||
+      refusal == Refusal::key_held)
     answer.head.set("Retry-After", "1");
   return answer;
 }

@@ -19,6 +19,8 @@ enum class Refusal : std::uint8_t {
   unsupported,
   misdirected,
   too_slow,
+  blocked,
+  rate_limited,
   over_cap,
   slow_down,
   gateway_busy,

@@ -4,11 +4,13 @@
 
 #include <sstream>
 
+#include "base/error.hpp"
 #include "base/files.hpp"
 #include "base/random.hpp"
 #include "node/node.hpp"
 #include "rollout/gateway_logic.hpp"
 #include "rollout/thread.hpp"
+#include "rules/text.hpp"
 
 namespace seawall::rollout {
 namespace {
@@ -23,6 +25,7 @@ class GatewayEnd::Shell {
   Shell(node::Node& node, std::function<ClientSample()> sample_clients)
       : mesh_(node.mesh()),
         partners_file_(node.directories().state / "partners"),
+        request_rules_file_(node.directories().state / "request-rules"),
         version_file_(node.directories().state / "rules-version"),
         authority_(node.authority()),
         thread_(node.loop(), 1),
@@ -39,9 +42,11 @@ class GatewayEnd::Shell {
       logic_.handle_page(from, payload, Clock::now());
     });
     mesh_.on_receive(mesh::Topic::abuse, [this](const mesh::Peer& from, ByteView payload) {
+      if (from.role == Role::gateway) return on_spending(payload);
       if (logic_.handle_partners(from, payload)) save(partners_file_, partners().message());
     });
     load_partners();
+    load_request_rules();
     load_version();
     mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
@@ -69,6 +74,9 @@ class GatewayEnd::Shell {
   }
 
   [[nodiscard]] const Partners& partners() const { return logic_.partners(); }
+  [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return logic_.request_rules(); }
+
+  std::function<void(ByteView)> on_spending = [](ByteView) {};
 
  private:
   void load_partners() {
@@ -77,6 +85,26 @@ class GatewayEnd::Shell {
     if (partners) return logic_.restore(std::move(*partners));
     spdlog::warn("{} is damaged, so partners are unknown until a controller is heard",
                  partners_file_.string());
+  }
+
+  void load_request_rules() try {
+    if (!exists(request_rules_file_)) return;
+    auto records = rules::parse_changes(read_file(request_rules_file_));
+    const auto is_request_rule = [](const rules::Record& record) { return record.request && !record.remove; };
+    if (records.size() > rules::kMaxRequestRules || !std::ranges::all_of(records, is_request_rule))
+      throw InputError("no gateway wrote it");
+    saved_request_rules_ = records;
+    logic_.restore(std::move(records));
+  } catch (const InputError& error) {
+    spdlog::warn("ignoring {}: {}", request_rules_file_.string(), error.what());
+  }
+
+  void save_request_rules() {
+    if (saved_request_rules_ == request_rules()) return;
+    saved_request_rules_ = request_rules();
+    std::string text;
+    for (const rules::Record& record : request_rules()) text += rules::to_string(record) + "\n";
+    save(request_rules_file_, std::move(text));
   }
 
   /// The version, its term, and a checksum that also shows whose mesh wrote them.
@@ -117,6 +145,7 @@ class GatewayEnd::Shell {
 
   void tick(Instant now) {
     logic_.tick(now);
+    save_request_rules();
     if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(logic_.leader()), mesh::Topic::abuse)) return;
     mesh_.send_message(logic_.leader(), mesh::Topic::abuse, as_bytes(encode(abusers_)));
     abusers_.Clear();
@@ -141,6 +170,8 @@ class GatewayEnd::Shell {
 
   mesh::Mesh& mesh_;
   Path partners_file_;
+  Path request_rules_file_;
+  std::vector<rules::Record> saved_request_rules_;
   Path version_file_;
   std::uint64_t authority_;
   Stamp saved_;
@@ -159,6 +190,14 @@ GatewayEnd::~GatewayEnd() = default;
 
 void GatewayEnd::block(const IpAddress& source, Duration lifetime) {
   shell_->block(source, lifetime);
+}
+
+const std::vector<rules::Record>& GatewayEnd::request_rules() const {
+  return shell_->request_rules();
+}
+
+void GatewayEnd::on_spending(std::function<void(ByteView)> handler) {
+  shell_->on_spending = std::move(handler);
 }
 
 const Partners& GatewayEnd::partners() const {

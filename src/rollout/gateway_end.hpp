@@ -14,6 +14,10 @@ namespace seawall::node {
 class Node;
 }
 
+namespace seawall::rules {
+struct Record;
+}
+
 namespace seawall::rollout {
 
 class Partners;
@@ -39,6 +43,10 @@ class GatewayEnd {
   void block(const IpAddress& source, Duration lifetime);
   /// The list "protected". It is kept on disk, for a start without controllers.
   [[nodiscard]] const Partners& partners() const;
+  /// Those in force. They are kept on disk too.
+  [[nodiscard]] const std::vector<rules::Record>& request_rules() const;
+  /// For what other gateways send under Topic::abuse: their clients' use of those rules' limits.
+  void on_spending(std::function<void(ByteView message)> handler);
 
  private:
   class Shell;

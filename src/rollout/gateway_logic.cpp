@@ -1,5 +1,9 @@
 #include "rollout/gateway_logic.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+
 namespace seawall::rollout {
 namespace {
 
@@ -39,6 +43,12 @@ void GatewayLogic::handle_page(const mesh::Peer& from, ByteView payload, Instant
   if (!page || from.role != Role::controller) return;
   DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
   if (!delta) return;
+  try {
+    logged_.apply(delta->pages.pages, delta->is_snapshot);
+    has_news_ = true;
+  } catch (const Error& error) {
+    spdlog::error("cannot read the request rules of version {}: {}", delta->version.value, error.what());
+  }
   archive_.append(std::move(delta));
   feed_.pump();
   next_ask_ = now;
@@ -59,6 +69,9 @@ void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
 void GatewayLogic::tick(Instant now) {
   feed_.pump();
   archive_.compact(released_);
+  // A restarted gateway must not go back through old versions while it catches up.
+  if (vouches_ && archive_.newest() >= released_ && std::exchange(has_news_, false))
+    request_rules_ = logged_.records();
   if (now < next_ask_) return;
   next_ask_ = now + kAskPeriod;
   for (const mesh::Peer& controller : mesh_.peers(Role::controller)) ask(controller.id, now);

@@ -1,10 +1,11 @@
-// A gateway's part in the protocol. It copies the log without decoding it, passes it on to sites that ask,
-// and vouches for the newest release that it knows of. That keeps sites announcing while the controllers are
-// away.
+// A gateway's part in the protocol. It copies the log and decodes only its request rules, passes it on to
+// sites that ask, and vouches for the newest release that it knows of. That keeps sites announcing while the
+// controllers are away.
 #pragma once
 
 #include "rollout/feed.hpp"
 #include "rollout/partners.hpp"
+#include "rollout/request_rule_set.hpp"
 #include "rollout/subscriber.hpp"
 
 namespace seawall::rollout {
@@ -20,6 +21,7 @@ class GatewayLogic {
   bool handle_partners(const mesh::Peer& from, ByteView payload);
   /// Those that an earlier run knew.
   void restore(Partners partners) { partners_ = std::move(partners); }
+  void restore(std::vector<rules::Record> request_rules) { request_rules_ = std::move(request_rules); }
   /// What an earlier run had received. It shows a loss of the store even if every node has restarted.
   void remember(Stamp stamp) { once_received_ = stamp; }
   void handle_session(const mesh::Peer& peer, Instant now);
@@ -27,6 +29,7 @@ class GatewayLogic {
 
   [[nodiscard]] const Archive& archive() const { return archive_; }
   [[nodiscard]] const Partners& partners() const { return partners_; }
+  [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return request_rules_; }
   [[nodiscard]] Stamp received() const { return {subscriber_.received(), subscriber_.term()}; }
   [[nodiscard]] Version released() const { return released_; }
   /// An earlier run may have been counted towards an acknowledgement. This one vouches only once the
@@ -45,6 +48,9 @@ class GatewayLogic {
   Archive archive_;
   Feed feed_{mesh_, archive_};
   Partners partners_;
+  RequestRuleSet logged_;
+  std::vector<rules::Record> request_rules_;  // in force
+  bool has_news_ = false;                     // for request_rules_
   Stamp once_received_;
   Version released_;
   store::Term released_term_;

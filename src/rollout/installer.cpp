@@ -77,7 +77,9 @@ DeltaPtr Installer::stage_slice() {
 void Installer::stage_page(const Delta& delta) {
   rules::PageReader reader(std::span(delta.pages.pages).subspan(next_page_, 1));
   changes_.clear();
-  while (const rules::Change* change = reader.next()) changes_.push_back(*change);
+  while (const rules::Record* change = reader.next()) {
+    if (!change->request) changes_.push_back({change->rule, change->remove});
+  }
   hooks_.stage(changes_);
   ++next_page_;
 }

@@ -25,8 +25,9 @@ std::string write_backup(const Book& book, LogTime now) {
     if (record.list != kMeshListId && (record.expires == 0 || record.expires > now))
       records.push_back(record);
   });
-  std::ranges::sort(records, {},
-                    [](const Record& record) { return std::tie(record.list, record.rule.match); });
+  std::ranges::sort(records, {}, [](const Record& record) {
+    return std::tie(record.list, record.rule.match, record.request);
+  });
   std::string text = fmt::format("{}\n", kFirstLine);
   if (records.empty()) text += fmt::format("{}\n", kNoRulesLine);
   ListId list = kMeshListId;

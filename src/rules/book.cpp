@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "rules/request_match.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rules {
@@ -73,7 +74,7 @@ std::optional<Prefix> find_crowd(std::span<const Record> changes) {
   size_t matches = 0;
   const Match* last = nullptr;
   for (const Record& change : changes) {
-    if (change.remove) continue;
+    if (change.remove || change.request) continue;
     const Match& match = change.rule.match;
     if (last == nullptr || last->source != match.source) matches = 0;
     if ((last == nullptr || *last != match) && ++matches > kMaxRulesOnOnePrefix) return match.source;
@@ -87,7 +88,13 @@ std::string crowd_refusal(const Prefix& prefix) {
 }
 
 bool blocks_everyone(const Record& change) {
-  return blocks(change) && change.rule.match.source.length() == 0 && change.rule.is_plain();
+  return blocks(change) && !change.request && change.rule.match.source.length() == 0 &&
+         change.rule.is_plain();
+}
+
+bool blocks_every_request(const Record& change) {
+  return change.request && !change.remove && change.rule.action == Action::drop &&
+         RequestMatch::parse(change.request.text()).is_sweeping();
 }
 
 }  // namespace
@@ -214,7 +221,7 @@ void Book::complete(Edit& edit, const Circumstances& circumstances) const {
     if (has_lifetimes && record.expires != 0) record.expires += circumstances.now + 1;
     if (record.expires != 0 && record.expires <= circumstances.now) record.remove = true;
     const bool is_allow = record.remove || record.rule.action == Action::allow;
-    if (protects(record.list) && !(is_allow && record.rule.match.conditions.is_any())) {
+    if (protects(record.list) && !(is_allow && !record.request && record.rule.match.conditions.is_any())) {
       throw InputError("the list '{}' takes only 'allow PREFIX', without conditions",
                        names_[record.list.value]);
     }
@@ -232,7 +239,7 @@ void Book::honour_protection(Edit& edit, Edited& result) const {
   }
   result.touches_protection = changed.has_value();
   const auto protector = [&](const Record& record) {
-    if (!blocks(record)) return std::optional<Prefix>();
+    if (!blocks(record) || record.request) return std::optional<Prefix>();
     return (changed ? *changed : protected_addresses_).container_of(record.rule.match.source);
   };
   result.left_out = std::erase_if(edit.records, [&](const Record& record) {
@@ -270,12 +277,17 @@ void Book::try_out(const Edit& edit, const Circumstances& circumstances, Edited&
     result.refusal =
         fmt::format("there would be {} rules with conditions or a limit, and sites have room for {}",
                     table_.detailed_size(), capacity.detailed_rules);
+  } else if (table_.request_size() > kMaxRequestRules) {
+    result.refusal = fmt::format("there would be {} request rules, and the limit is {}",
+                                 table_.request_size(), kMaxRequestRules);
   } else if (result.applied.crowded) {
     result.refusal = crowd_refusal(*result.applied.crowded);
   } else if (edit.force) {
     return;
   } else if (std::ranges::any_of(edit.records, blocks_everyone)) {
     result.refusal = "it would drop every source that no other rule allows; force it if that is meant";
+  } else if (std::ranges::any_of(edit.records, blocks_every_request)) {
+    result.refusal = "it would refuse all of a service's requests; force it if that is meant";
   } else if (cut.size() > kFewClients && result.cut_off_share > circumstances.max_cut_off_share) {
     result.refusal =
         fmt::format("it would cut off {:.0f}% of live clients, {} among them; force it if that is meant",

@@ -62,6 +62,7 @@ std::span<const LiveClient> LiveClients::within(const Prefix& prefix) const {
 std::vector<LiveClient> LiveClients::touched_by(std::span<const Record> changes) const {
   std::vector<bool> touched(clients_.size());
   for (const Record& change : changes) {
+    if (change.request) continue;
     for (const LiveClient& client : within(change.rule.match.source))
       touched[&client - clients_.data()] = true;
   }

@@ -20,7 +20,8 @@ constexpr unsigned kIpv6 = 0x08;
 constexpr unsigned kHasLength = 0x10;
 constexpr unsigned kHasConditions = 0x20;
 constexpr unsigned kHasOrigin = 0x40;
-constexpr unsigned kAllFlags = 0x7f;
+constexpr unsigned kHasRequest = 0x80;
+constexpr unsigned kAllFlags = 0xff;
 
 template <class Number>
 constexpr std::uint64_t kMax = std::numeric_limits<Number>::max();
@@ -52,7 +53,8 @@ unsigned flags_of(const Record& record, const Record& last) {
   return static_cast<unsigned>(record.rule.action) | (record.remove ? kRemove : 0) |
          (source.address().is_v4() ? 0 : kIpv6) |
          (source.length() == source.address().bit_count() ? 0 : kHasLength) |
-         (record.rule.match.conditions.is_any() ? 0 : kHasConditions) | (same_origin ? 0 : kHasOrigin);
+         (record.rule.match.conditions.is_any() ? 0 : kHasConditions) | (same_origin ? 0 : kHasOrigin) |
+         (record.request ? kHasRequest : 0);
 }
 
 /// Agrees with compare_keys() wherever two differ, which spares a merge nearly all full comparisons.
@@ -93,6 +95,10 @@ void PageWriter::add(const Record& record) {
     for_each_number(conditions, [&](auto number) { put_number(page, number); });
     put_number(page, static_cast<unsigned>(conditions.fragments));
   }
+  if (flags & kHasRequest) {
+    put_number(page, record.request.text().size());
+    page.append(record.request.text());
+  }
   if (record.rule.action == Action::limit) put_number(page, record.rule.rate_pps);
   if (flags & kHasOrigin) {
     put_number(page, record.list.value);
@@ -119,6 +125,8 @@ const Record* PageReader::next() {
   rule.action = static_cast<Action>(flags & kActionMask);
   rule.match.source = take_prefix(flags);
   rule.match.conditions = (flags & kHasConditions) ? take_conditions() : Conditions{};
+  record_.request =
+      (flags & kHasRequest) ? RequestKey(take_bytes(take_number(RequestKey::kMaxBytes))) : RequestKey();
   rule.rate_pps = rule.action == Action::limit ? take_number(kMax<std::uint32_t>) : 0;
   if (flags & kHasOrigin) {
     record_.list.value = take_number(kMax<std::uint16_t>);

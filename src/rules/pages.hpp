@@ -2,9 +2,9 @@
 // bytes.
 //
 // A page is a format byte and up to kPageRecords records. It can be decoded alone, so a million rules are
-// sent, stored and applied in small steps. A record is a flag byte followed by what the flags call for:
+// sent, stored and applied in small steps. A record is a varint of flags followed by what the flags call for:
 //
-//   [prefix length] address [conditions] [rate] [list, expiry and version]
+//   [prefix length] address [conditions] [request key] [rate] [list, expiry and version]
 //
 // An IPv4 address is a varint of its distance from the last one. The last group appears only when it changes.
 #pragma once

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 
+#include "rules/request_key.hpp"
 #include "rules/rule.hpp"
 
 namespace seawall::rules {
@@ -18,14 +19,18 @@ struct Record : Change {
   ListId list;
   LogTime expires = 0;  ///< Zero for never. In an Edit it is a lifetime instead.
   Version since;        ///< The version that wrote it.
+  RequestKey
+      request;  ///< If set, gateways enforce it. Its Match is the default, and its rate is of requests.
 
   bool operator==(const Record&) const = default;
 };
 
 /// Orders records by identity, as pages and merges need.
-constexpr std::strong_ordering compare_keys(const Record& a, const Record& b) {
+inline std::strong_ordering compare_keys(const Record& a, const Record& b) {
   const auto by_match = a.rule.match <=> b.rule.match;
-  return by_match != 0 ? by_match : a.list <=> b.list;
+  if (by_match != 0) return by_match;
+  const auto by_request = a.request <=> b.request;
+  return by_request != 0 ? by_request : a.list <=> b.list;
 }
 
 }  // namespace seawall::rules

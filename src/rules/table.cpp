@@ -8,10 +8,10 @@
 namespace seawall::rules {
 namespace {
 
-constexpr std::ptrdiff_t kPrefetchAhead = 8;
+constexpr size_t kPrefetchAhead = 8;
 
-Record removal(const Match& match, ListId list = {}) {
-  return {{.rule = {.match = match}, .remove = true}, list};
+Record removal(const Record& of, ListId list = {}) {
+  return {{.rule = {.match = of.rule.match}, .remove = true}, list, 0, {}, of.request};
 }
 
 /// The expiry in the high half, and the action and rate in the low. Zero for a removal, and in older logs.
@@ -31,26 +31,29 @@ struct Table::Writers {
   Tally tally;
 };
 
-Record Table::Slot::to_record(const Prefix& source) const {
-  return {{.rule = {{source, conditions}, action, rate_pps}}, list, expires, since};
+Record Table::Slot::to_record(const Prefix& source, const RequestKey& request) const {
+  return {{.rule = {{source, conditions}, action, rate_pps}}, list, expires, since, request};
 }
 
 Applied Table::apply(std::span<const Record> changes) {
   Writers out;
   std::optional<Prefix> crowded;
-  for (auto change = changes.begin(); change != changes.end();) {
-    if (changes.end() - change > kPrefetchAhead)
-      by_source_.prefetch(change[kPrefetchAhead].rule.match.source);
-    const Match& match = change->rule.match;
-    const auto entry = by_source_.try_emplace(match.source).first;
+  while (!changes.empty()) {
+    if (const RequestKey& request = changes.front().request) {
+      Slots& slots = by_request_[request];
+      apply_alike(slots, changes, out);
+      if (slots.empty()) by_request_.erase(request);
+      continue;
+    }
+    if (changes.size() > kPrefetchAhead) by_source_.prefetch(changes[kPrefetchAhead].rule.match.source);
+    const Prefix& source = changes.front().rule.match.source;
+    const auto entry = by_source_.try_emplace(source).first;
     Slots& slots = entry->second;
-    const auto before = strongest(slots, match);
-    for (; change != changes.end() && change->rule.match == match; ++change) apply_one(slots, *change, out);
-    const auto after = strongest(slots, match);
-    if (before != after) out.served.add(after ? Record{{.rule = *after}} : removal(match));
+    apply_alike(slots, changes, out);
 
-    const bool source_is_done = change == changes.end() || change->rule.match.source != match.source;
-    if (source_is_done && is_crowded(slots)) crowded = match.source;
+    const bool source_is_done =
+        changes.empty() || changes.front().rule.match.source != source || changes.front().request;
+    if (source_is_done && is_crowded(slots)) crowded = source;
     if (slots.empty()) by_source_.erase(entry);
   }
   return {std::move(out.stored).finish(),
@@ -61,19 +64,34 @@ Applied Table::apply(std::span<const Record> changes) {
           crowded};
 }
 
+void Table::apply_alike(Slots& slots, std::span<const Record>& changes, Writers& out) {
+  const Record& first = changes.front();
+  const Match& match = first.rule.match;
+  const auto before = strongest(slots, match);
+  while (!changes.empty() && changes.front().rule.match == match &&
+         changes.front().request == first.request) {
+    apply_one(slots, changes.front(), out);
+    changes = changes.subspan(1);
+  }
+  const auto after = strongest(slots, match);
+  if (before != after)
+    out.served.add(after ? Record{{.rule = *after}, {}, 0, {}, first.request} : removal(first));
+}
+
 void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
   const Rule& rule = change.rule;
   auto* slot = std::ranges::find_if(slots, [&](const Slot& held) {
     return held.list == change.list && held.conditions == rule.match.conditions;
   });
-  const auto old = slot == slots.end() ? std::nullopt : std::optional(slot->to_record(rule.match.source));
+  const auto old =
+      slot == slots.end() ? std::nullopt : std::optional(slot->to_record(rule.match.source, change.request));
   if (change.remove ? !old : old && old->rule == rule && old->expires == change.expires) {
     ++out.tally.unchanged;
     return;
   }
   ++(change.remove ? out.tally.removed : old ? out.tally.replaced : out.tally.added);
   out.stored.add(change);
-  Record before = old.value_or(removal(rule.match, change.list));
+  Record before = old.value_or(removal(change, change.list));
   out.inverse.add(before);
   before.since = {fingerprint(change)};
   out.undo.add(before);
@@ -88,12 +106,16 @@ void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
 }
 
 std::optional<Record> Table::find(const Record& key) const {
-  const auto entry = by_source_.find(key.rule.match.source);
-  if (entry == by_source_.end()) return std::nullopt;
-  for (const Slot& slot : entry->second) {
-    if (const Record held = slot.to_record(entry->first); compare_keys(held, key) == 0) return held;
-  }
-  return std::nullopt;
+  const auto find_in = [&](const auto& index, const auto& place) -> std::optional<Record> {
+    const auto entry = index.find(place);
+    if (entry == index.end()) return std::nullopt;
+    for (const Slot& slot : entry->second) {
+      if (Record held = slot.to_record(key.rule.match.source, key.request); compare_keys(held, key) == 0)
+        return held;
+    }
+    return std::nullopt;
+  };
+  return key.request ? find_in(by_request_, key.request) : find_in(by_source_, key.rule.match.source);
 }
 
 bool Table::has_changed_since(Version version, const Record& undo, LogTime now) const {
@@ -107,7 +129,8 @@ bool Table::has_changed_since(Version version, const Record& undo, LogTime now) 
 void Table::index(const Record& record, int step) {
   size_ += step;
   list_sizes_[record.list] += step;
-  if (!record.rule.is_plain()) detailed_size_ += step;
+  if (record.request) request_size_ += step;
+  if (!record.request && !record.rule.is_plain()) detailed_size_ += step;
   if (record.expires == 0) return;
   const std::pair expiry(record.expires, record.rule.match.source);
   if (step > 0) {
@@ -138,6 +161,9 @@ void Table::for_each(const std::function<void(const Record&)>& visit) const {
   for (const auto& [source, slots] : by_source_) {
     for (const Slot& slot : slots) visit(slot.to_record(source));
   }
+  for (const auto& [request, slots] : by_request_) {
+    for (const Slot& slot : slots) visit(slot.to_record({}, request));
+  }
 }
 
 std::vector<Record> Table::covering(const IpAddress& address) const {
@@ -154,8 +180,15 @@ std::vector<Record> Table::expired(LogTime now) const {
   std::vector<Record> records;
   for (const auto& [expires, source] : expiries_) {
     if (expires > now) break;
-    for (const Slot& slot : by_source_.at(source)) {
+    const auto entry = by_source_.find(source);
+    if (entry == by_source_.end()) continue;  // a request rule's
+    for (const Slot& slot : entry->second) {
       if (slot.expires == expires) records.push_back(slot.to_record(source));
+    }
+  }
+  for (const auto& [request, slots] : by_request_) {
+    for (const Slot& slot : slots) {
+      if (slot.expires != 0 && slot.expires <= now) records.push_back(slot.to_record({}, request));
     }
   }
   return records;

@@ -6,6 +6,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -41,7 +42,7 @@ class Table {
   [[nodiscard]] std::optional<Record> find(const Record& key) const;
   /// In no order.
   void for_each(const std::function<void(const Record&)>& visit) const;
-  /// Those whose source holds the address.
+  /// The rules for packets whose source holds the address.
   [[nodiscard]] std::vector<Record> covering(const IpAddress& address) const;
   [[nodiscard]] std::vector<Record> expired(LogTime now) const;
   /// Zero if nothing expires.
@@ -49,6 +50,7 @@ class Table {
 
   [[nodiscard]] size_t size() const { return size_; }
   [[nodiscard]] size_t detailed_size() const { return detailed_size_; }
+  [[nodiscard]] size_t request_size() const { return request_size_; }
   [[nodiscard]] size_t size_of(ListId list) const;
 
  private:
@@ -61,21 +63,25 @@ class Table {
     LogTime expires;
     Version since;
 
-    [[nodiscard]] Record to_record(const Prefix& source) const;
+    [[nodiscard]] Record to_record(const Prefix& source, const RequestKey& request = {}) const;
   };
   using Slots = absl::InlinedVector<Slot, 1>;
   struct Writers;
 
   static std::optional<Rule> strongest(const Slots& slots, const Match& match);
   static bool is_crowded(const Slots& slots);
+  /// Applies those at the front that differ only in their list, and takes them off.
+  void apply_alike(Slots& slots, std::span<const Record>& changes, Writers& out);
   void apply_one(Slots& slots, const Record& change, Writers& out);
   void index(const Record& record, int step);
 
   absl::flat_hash_map<Prefix, Slots> by_source_;
+  std::map<RequestKey, Slots> by_request_;
   absl::btree_multiset<std::pair<LogTime, Prefix>> expiries_;
   absl::flat_hash_map<ListId, size_t> list_sizes_;
   size_t size_ = 0;
   size_t detailed_size_ = 0;
+  size_t request_size_ = 0;
 };
 
 }  // namespace seawall::rules

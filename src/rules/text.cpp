@@ -13,6 +13,7 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
+#include "rules/request_match.hpp"
 #include "rules/words.hpp"
 
 namespace seawall::rules {
@@ -44,6 +45,7 @@ class Words {
     return {start, end};
   }
   [[nodiscard]] std::string_view peek() const { return Words(*this).take(); }
+  [[nodiscard]] std::string_view rest() const { return rest_; }
 
  private:
   std::string_view rest_;
@@ -135,7 +137,9 @@ Record parse_action(Words& words) {
   if (action || record.remove) words.take();
   if (action) record.rule.action = static_cast<Action>(*action);
   if (record.rule.action == Action::limit) {
-    record.rule.rate_pps = parse_number<std::uint32_t>(words.take(), "limit, in packets a second,", 1);
+    const std::string_view rate = words.take();
+    record.rule.rate_pps = parse_number<std::uint32_t>(
+        rate, is_word(words.peek(), "requests") ? "limit" : "limit, in packets a second,", 1);
   }
   return record;
 }
@@ -165,12 +169,31 @@ void print_flags(std::string& out, const Conditions& conditions) {
   }
 }
 
+void parse_request_rule(std::string_view text, Record& record) {
+  const RequestMatch match = RequestMatch::parse(text);
+  if ((match.per || match.period_s != 1) && !record.remove && record.rule.action != Action::limit)
+    throw InputError("only a limit takes 'per' and 'every'");
+  record.request = match.key();
+  record.expires = match.lifetime_s;
+}
+
+std::string action_of(const Change& change) {
+  if (change.remove) return "remove";
+  if (change.rule.action == Action::limit) return fmt::format("limit {}", change.rule.rate_pps);
+  return std::string(to_string(change.rule.action));
+}
+
 }  // namespace
 
 Record parse_change(std::string_view line) {
   Words words(line);
   Record record = parse_action(words);
+  const std::string_view subject = words.rest();
   const std::string_view source = words.take();
+  if (is_word(source, "requests")) {
+    parse_request_rule(subject, record);
+    return record;
+  }
   if (source.empty()) throw InputError("an address or prefix is missing");
   const auto prefix = Prefix::parse(source);
   if (!prefix) throw InputError("{} is not an action, an address or a prefix", quote(source));
@@ -184,7 +207,7 @@ std::vector<Record> parse_changes(std::string_view text) {
   size_t number = 0;
   for (const absl::string_view whole : absl::StrSplit(with_line_feeds(plain_text(text)), '\n')) {
     ++number;
-    const std::string_view line(whole.data(), std::min(whole.size(), whole.find('#')));
+    const std::string_view line = without_comment({whole.data(), whole.size()});
     if (std::ranges::all_of(line, absl::ascii_isspace)) continue;
     try {
       records.push_back(parse_change(line));
@@ -251,9 +274,7 @@ std::string_view to_string(Action action) {
 
 std::string to_string(const Change& change) {
   const auto& [source, conditions] = change.rule.match;
-  std::string out(change.remove ? "remove" : to_string(change.rule.action));
-  if (!change.remove && change.rule.action == Action::limit) out += fmt::format(" {}", change.rule.rate_pps);
-  out += " " + source.to_string();
+  std::string out = action_of(change) + " " + source.to_string();
   print_protocol(out, conditions.protocol);
   print_range(out, "sport", conditions.source_port);
   print_range(out, "dport", conditions.destination_port);
@@ -264,6 +285,11 @@ std::string to_string(const Change& change) {
     out += fmt::format(" fragments {}", kFragments[static_cast<size_t>(conditions.fragments)]);
   }
   return out;
+}
+
+std::string to_string(const Record& record) {
+  if (record.request) return fmt::format("{} {}", action_of(record), record.request.text());
+  return to_string(static_cast<const Change&>(record));
 }
 
 std::string quote(std::string_view text) {

@@ -3,6 +3,7 @@
 //   drop 192.0.2.0/24 proto udp sport 53 for 10m
 //   limit 1000 198.51.100.7 flags syn,!ack
 //   remove 203.0.113.9
+//   limit 10 requests path /v1/tokens per account
 #pragma once
 
 #include <string>
@@ -33,6 +34,7 @@ LogTime parse_lifetime(std::string_view text);
 
 /// parse_change() reads it back.
 std::string to_string(const Change& change);
+std::string to_string(const Record& record);
 std::string_view to_string(Action action);
 
 /// The text in quotes, shortened and escaped, to show in an error.

@@ -1,10 +1,13 @@
 // Whatever an operator or a feed may send: rule lines, list files and backups. What parses must print and
 // parse back the same, and go into a rule book.
+#include <fnmatch.h>
+
 #include <cstdlib>
 
 #include "base/error.hpp"
 #include "rules/backup.hpp"
 #include "rules/list_file.hpp"
+#include "rules/patterns.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rules {
@@ -14,11 +17,21 @@ void use_as_changes(std::string_view text) {
   const std::vector<Record> records = parse_changes(text);
   for (const Record& record : records) {
     const Record again = parse_change(to_string(record));
-    if (again.remove != record.remove || again.rule != record.rule) std::abort();
+    if (again.remove != record.remove || again.rule != record.rule || again.request != record.request)
+      std::abort();
   }
   Book book;
   book.edit({.list = "fuzz", .records = records}, {});
   read_backup(write_backup(book, 0));
+}
+
+void use_as_pattern(const std::string& pattern, const std::string& text) {
+  if (const auto path = normal_path(text); path && path->find("//") != std::string::npos) std::abort();
+  const bool matches = matches_pattern(pattern, text);
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '?' && c != '['; };
+  if (std::ranges::all_of(pattern + text, is_plain) &&
+      matches != (fnmatch(pattern.c_str(), text.c_str(), FNM_NOESCAPE) == 0))
+    std::abort();
 }
 
 template <class Use>
@@ -45,5 +58,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
     attempt([&] { parse_list_file(input, "1-2"); });
     attempt([&] { read_backup("# Seawall rules, format 1\n[" + text + "\n# end"); });
   }
+  for (const char* start : {"drop requests ", "limit 5 requests path /", "count requests header a "})
+    attempt([&] { use_as_changes(start + text); });
+  use_as_pattern(text.substr(0, size / 3), text.substr(size / 3));
   return 0;
 }

@@ -73,7 +73,9 @@ TEST(Precedence, GoesByLengthThenConditionsThenAction) {
     matcher.apply(record);
   }
   const auto judge = [&](std::string_view packet) { return matcher.judge(parse_packet(packet, 443)); };
-  const auto decider = [&](std::string_view packet) { return to_string({judge(packet).decided_by.value()}); };
+  const auto decider = [&](std::string_view packet) {
+    return to_string(Change{judge(packet).decided_by.value()});
+  };
   EXPECT_FALSE(judge("11.0.0.1").decided_by);
   EXPECT_EQ(decider("10.2.0.1"), "drop 10.0.0.0/8");
   EXPECT_EQ(decider("10.1.0.1"), "allow 10.1.0.0/16");

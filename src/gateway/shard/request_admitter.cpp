@@ -173,6 +173,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     ++admitter_.report_.levels.requests;
     admitter_.report_.counts.later_requests += query.is_first || query.passage != nullptr ? 0 : 1;
     request_ = admitter_.describe(query, now);
+    if (const auto refusal = admitter_.judge(query, request_.exempt, now)) return refuse(*refusal);
     const RequestTraits traits(admitter_.trait_key_, query);
     if (request_.is_weighed()) request_.traits = traits.digests();
     hops_ = query.passage != nullptr ? query.passage->hops() : 0;

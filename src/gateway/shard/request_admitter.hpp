@@ -6,6 +6,7 @@
 
 #include "admission/shard_end.hpp"
 #include "detour/router.hpp"
+#include "gateway/shard/request_judge.hpp"
 #include "gateway/shard/request_traits.hpp"
 #include "gateway/shard_report.hpp"
 #include "ledger/shard_end.hpp"
@@ -23,6 +24,9 @@ class RequestAdmitter final : public proxy::Admitter {
                   const detour::Router& router, IsProtected is_protected, ShardReport& report);
 
   void set_trait_key(const TraitKey& key) { trait_key_ = key; }
+  void set_rules(const wire::RequestRules& rules, const UniqueFd& meters) {
+    rules_.set_rules(rules, meters, trait_key_);
+  }
 
   std::unique_ptr<proxy::Ticket> new_ticket() override;
   /// It holds the key for a second at most.
@@ -37,6 +41,10 @@ class RequestAdmitter final : public proxy::Admitter {
   [[nodiscard]] admission::Request describe(const proxy::Query& query, Instant now) const;
   /// One that is within reach, if that origin has any.
   [[nodiscard]] std::optional<config::NodeId> gateway_at(std::string_view origin) const;
+  std::optional<proxy::Refusal> judge(const proxy::Query& query, bool is_partner, Instant now) {
+    if (!rules_.has_rules()) return std::nullopt;
+    return rules_.judge(query, is_partner || node_.config().filter.count_only, now);
+  }
   void watch(Case& waiting);
 
   node::ShardNode& node_;
@@ -45,6 +53,7 @@ class RequestAdmitter final : public proxy::Admitter {
   const detour::Router& router_;
   IsProtected is_protected_;
   TraitKey trait_key_;
+  RequestJudge rules_;
   ShardReport& report_;
   absl::flat_hash_set<Case*> watched_;  ///< They wait for a claim, or hold an early one.
   Timer deadlines_;

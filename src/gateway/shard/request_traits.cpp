@@ -67,6 +67,15 @@ std::uint64_t TraitKey::digest(std::string_view text) const {
   return absl::little_endian::Load64(hash.data());
 }
 
+std::uint64_t TraitKey::account_of(std::string_view credential) const {
+  for (const std::string_view scheme : {"Bearer", "Basic", "Token"}) {
+    if (!proxy::same_ignoring_case(credential.substr(0, scheme.size()), scheme)) continue;
+    const size_t start = credential.find_first_not_of(" \t", scheme.size());
+    if (start > scheme.size() && start < credential.size()) return digest(credential.substr(start));
+  }
+  return digest(credential);
+}
+
 admission::Traits RequestTraits::digests() const {
   const std::uint64_t fingerprint = key_.digest(query_.fingerprint);
   const std::uint64_t order = key_.digest(HeaderOrder(query_.head).text());
@@ -75,7 +84,7 @@ admission::Traits RequestTraits::digests() const {
   admission::Traits traits;
   traits.set(Trait::route, key_.digest(query_.service) ^ query_.route);
   traits.set(Trait::shape, shape.parameters << 8 | shape.body);
-  traits.set(Trait::credential, key_.digest(query_.credential));
+  traits.set(Trait::credential, key_.account_of(query_.credential));
   traits.set(Trait::fingerprint, fingerprint);
   traits.set(Trait::header_order, order);
   traits.set(Trait::agent, agent);
@@ -94,7 +103,7 @@ std::string RequestTraits::text_of(Trait trait) const {
       return fmt::format("query under {} bytes, body under {}", 1U << shape.parameters, 1U << shape.body);
     }
     case Trait::credential:
-      return query_.credential.empty() ? "" : fmt::format("{:016x}", key_.digest(query_.credential));
+      return query_.credential.empty() ? "" : fmt::format("{:016x}", key_.account_of(query_.credential));
     case Trait::fingerprint:
       return std::string(query_.fingerprint);
     case Trait::header_order:

@@ -14,6 +14,8 @@ class TraitKey {
   explicit TraitKey(const ledger::Keyring::Secret& secret);
 
   [[nodiscard]] std::uint64_t digest(std::string_view text) const;
+  /// The digest of a credential, without a scheme such as "Bearer", which can be spelt in many ways.
+  [[nodiscard]] std::uint64_t account_of(std::string_view credential) const;
 
  private:
   std::array<std::uint8_t, 16> key_{};

@@ -51,6 +51,7 @@ void Shard::obey(const ipc::Message& message) {
       endpoints_[service.name()] = Endpoint::parse(service.endpoint()).value();
   }
   if (orders.has_trait_key()) admitter_.set_trait_key(ipc::from_bytes<TraitKey>(orders.trait_key()));
+  if (orders.has_request_rules()) admitter_.set_rules(orders.request_rules(), message.descriptors.at(0));
   if (orders.has_partners()) partners_ = rollout::Partners::from_message(as_bytes(orders.partners())).value();
   for (const std::string& address : orders.banned_addresses())
     server_.ban(IpAddress::from_bytes(as_bytes(address)));

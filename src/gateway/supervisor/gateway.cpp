@@ -2,6 +2,7 @@
 
 #include "flows/gateway_end.hpp"
 #include "gateway/handover/restarts.hpp"
+#include "gateway/supervisor/request_rules.hpp"
 #include "gateway/supervisor/supervisor.hpp"
 #include "rollout/gateway_end.hpp"
 #include "steering/gateway_end.hpp"
@@ -24,6 +25,7 @@ class Gateway {
         // By this path, a shard is the same program as its parent even after an upgrade has replaced the
         // file.
         supervisor_(node_, {"/proc/self/exe", kShardCommand}, supervisor_handlers()),
+        request_rules_(node_, rules_, supervisor_.shards()),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), directories.state),
         restarts_(node_, supervisor_, tunnels_, program, std::move(legacy)),
         farewell_(node_.loop(), [this](Instant) { say_farewell(); }) {
@@ -81,6 +83,7 @@ class Gateway {
   rollout::GatewayEnd rules_;
   store::GatewayEnd store_witness_;
   Supervisor supervisor_;
+  RequestRules request_rules_;
   flows::GatewayEnd tunnels_;
   Restarts restarts_;
   Timer farewell_;

@@ -59,12 +59,14 @@ struct Selection {
   std::optional<Prefix> within;
   size_t offset = 0;
   size_t limit = 0;
+  bool only_requests = false;
 };
 
 std::string list_rules(const Book& book, const Selection& selection, rules::LogTime now) {
   const auto list = book.find_list(selection.list);
   std::vector<Record> records;
   book.table().for_each([&](const Record& record) {
+    if (record.request ? selection.within.has_value() : selection.only_requests) return;
     const bool is_in_list = selection.list.empty() ? record.list != rules::kMeshListId : record.list == list;
     if (is_in_list && (!selection.within || selection.within->contains(record.rule.match.source)))
       records.push_back(record);
@@ -84,7 +86,8 @@ std::string list_rules(const Book& book, const Selection& selection, rules::LogT
 void get_rules(const Call& call) {
   const Parameters& given = call.parameters;
   Selection selection{.offset = given.number("offset", 0, kMaxListed),
-                      .limit = given.number("limit", 1000, kMaxPage)};
+                      .limit = given.number("limit", 1000, kMaxPage),
+                      .only_requests = given.flag("requests")};
   if (given.has("list")) selection.list = rules::list_name(given.text("list"));
   if (given.has("within")) {
     const std::optional<Prefix> within = Prefix::parse(given.text("within"));
@@ -228,7 +231,7 @@ void get_explanation(const node::Node& node, const Call& call) {
 
 void add_read_routes(Routes& routes) {
   const auto node = std::cref(routes.node());
-  routes.add("GET", "/v1/rules", {"list", "within", "offset", "limit"}, get_rules);
+  routes.add("GET", "/v1/rules", {"list", "within", "requests", "offset", "limit"}, get_rules);
   routes.add("GET", "/v1/rules/backup", {}, std::bind_front(get_backup, std::cref(routes)));
   routes.add("GET", "/v1/rules/lists", {}, get_lists);
   routes.add("GET", "/v1/rules/history", {"user", "mine", "until", "limit"}, get_history);
