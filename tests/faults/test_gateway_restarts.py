@@ -120,6 +120,13 @@ def test_passthrough_links_lose_no_byte():
     assert len(set(accepted)) == 8
 
 
+def test_with_no_other_origin_requests_wait_for_the_new_process_and_none_is_refused():
+    mesh = Mesh().up()
+    clients = [mesh.client_of("a1") for _ in range(4)]
+    answers = while_restarting(mesh, [lambda client=client: time.sleep(0.01) or client.ask(timeout=30) for client in clients])
+    assert tally(answers) == {"200": len(answers)}
+
+
 def test_connections_follow_a_new_number_of_shards():
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     clients = [mesh.client_of("a1") for _ in range(20)]

@@ -10,8 +10,8 @@ namespace {
 
 /// A new connection has this long to speak, even if the gateway is closing or crowded.
 constexpr Duration kFirstRequestSoon = 5s;
-/// It leaves time for a refusal within 2 s.
-constexpr Duration kBriefHold = 1250ms;
+/// Of a hold, as a wait for admission. More would have a request refused although there is room.
+constexpr Duration kMostCountedHold = 1s;
 constexpr Duration kLinger = 10s;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
 /// After so many in a row the connection is closed, which costs a client with a backlog only a handshake.
@@ -32,11 +32,13 @@ Connection::Connection(Context& context, std::shared_ptr<Service> service, const
   client_.attach(&fiber_);
   if (inherited != nullptr) {
     client_.resume(inherited->client());
-    hold_ = Hold::brief;
+    is_held_ = true;
     if (inherited->http().has_held_since_ns())
       held_since_ = Instant(Duration(inherited->http().held_since_ns()));
     is_established_ = inherited->http().is_established();
     used_ = inherited->http().was_used();
+    last_was_refused_ = inherited->http().was_refused();
+    last_found_no_room_ = inherited->http().found_no_room();
     idle_since_ -= std::chrono::milliseconds(inherited->http().idle_ms());
   }
   client_.rank(service_->tls && !is_exempt_ && !is_established_ ? Poller::Rank::handshake
@@ -109,6 +111,8 @@ bool Connection::park(parked::Connection& state, int& /*socket*/) {
   http.set_is_established(is_established_);
   if (held_since_ != Fiber::kNever) http.set_held_since_ns(held_since_.time_since_epoch() / 1ns);
   http.set_was_used(used_);
+  http.set_was_refused(last_was_refused_);
+  http.set_found_no_room(last_found_no_room_);
   http.set_idle_ms((Clock::now() - idle_since_) / 1ms);
   return !is_established_ || (client_.receive_all() && client_.park(*state.mutable_client()));
 }
@@ -206,14 +210,11 @@ Task<std::optional<Ending>> Connection::await_request() {
   bool may_skip_empty_line = used_;  // some clients send one after a body
   while (!banned_) {
     if (client_.input.view() == "\r\n" && std::exchange(may_skip_empty_line, false)) client_.input.consume(2);
-    if (hold_ != Hold::none && !client_.input.empty()) {
+    if (is_held_ && !client_.input.empty()) {
       lookahead_.reset();  // which frees the keys that it has claimed
       held_since_ = std::min(held_since_, Clock::now());
-      const Instant end = hold_ == Hold::brief ? held_since_ + kBriefHold : Fiber::kNever;
-      if (Clock::now() < end) {
-        co_await fiber_.wait(end);
-        continue;
-      }
+      co_await fiber_.wait(Fiber::kNever);
+      continue;
     }
     if (!client_.input.empty()) co_return std::nullopt;
     const Io result = client_.try_receive();
@@ -248,7 +249,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   const CertifiedClient* certified = client_.certified_client();
   H1Request request(context_, fiber_, client_, client_address_, lookahead_);
   if (held_since_ != Fiber::kNever)
-    request.held_for = Clock::now() - std::exchange(held_since_, Fiber::kNever);
+    request.held_for = std::min(Clock::now() - std::exchange(held_since_, Fiber::kNever), kMostCountedHold);
   H1Reply reply(context_, request, client_);
   Exchange exchange(context_, service_, fiber_, request, reply,
                     {client_address_, service_->endpoint, client_.uses_tls(),

@@ -81,7 +81,7 @@ Task<Next> Exchange::serve() {
     if (const auto trouble = check_host()) co_return co_await refuse(*trouble);
   }
   asked_ = Clock::now() - request_.held_for;
-  ask(request_.held_for);
+  ask();
   co_return co_await obey_verdict();
 }
 
@@ -149,6 +149,7 @@ void Exchange::ask(Duration waited, bool found_no_application) {
               .found_no_application = found_no_application,
               .refused_by = refused_by_,
               .waited = waited,
+              .held = std::exchange(request_.held_for, {}),
               .behind_since = context_.poller.behind_since(),
               .passage = history_.passage,
               .head = &request_.head(),

@@ -175,7 +175,7 @@ Task<Ending> Passthrough::carry(Stream& application) {
   Instant last_moved = Clock::now();
   std::optional<Instant> broke;
   while (!banned_) {
-    if (hold_ == Hold::firm && rest() == Rest::at_rest) {
+    if (is_held_ && rest() == Rest::at_rest) {
       co_await fiber_.wait(Fiber::kNever);
       continue;
     }

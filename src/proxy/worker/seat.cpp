@@ -14,7 +14,7 @@ void ClientConnection::ban() {
 }
 
 void ClientConnection::set_held(bool is_held) {
-  if (std::exchange(hold_, is_held ? Hold::firm : Hold::none) != Hold::none && !is_held) fiber_.wake();
+  if (std::exchange(is_held_, is_held) && !is_held) fiber_.wake();
 }
 
 void ClientConnection::follow(std::shared_ptr<Service> successor) {

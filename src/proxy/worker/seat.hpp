@@ -62,8 +62,7 @@ class ClientConnection {
   std::shared_ptr<Service> service_;
   IpAddress client_address_;
   bool banned_ = false;
-  /// A brief hold ends for each request when that has waited as long as it may.
-  enum class Hold : std::uint8_t { none, brief, firm } hold_ = Hold::none;
+  bool is_held_ = false;
   bool is_checked_ = false;  ///< Against this version of its service.
   bool has_lapsed_ = false;  ///< So it takes no further request.
 };

@@ -29,6 +29,7 @@ struct Query {
   bool found_no_application = false;  ///< So it can only go elsewhere.
   std::optional<std::uint64_t> refused_by;         ///< The host of a detour that it has come back from.
   Duration waited{};                               ///< For an earlier verdict of this gateway's.
+  Duration held{};                                 ///< By a hand-over. Later it is a part of `waited`.
   Instant behind_since;                            ///< When the shard saw the oldest work that it has.
   const detour::wire::Passage* passage = nullptr;  ///< Of a guest.
   std::optional<Keyed> keyed;
