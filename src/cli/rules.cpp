@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "cli/mmdb.hpp"
 #include "rules/backup.hpp"
 #include "rules/request_match.hpp"
 #include "rules/text.hpp"
@@ -38,6 +39,7 @@ struct WriteOptions {
   std::string file;
   std::string list = "manual";
   std::string column;
+  std::vector<std::string> selected;
   std::uint64_t version = 0;
   std::string id;
   std::string note;
@@ -115,6 +117,9 @@ std::string rule_of(const WriteOptions& options) {
 std::string changes_of(const WriteOptions& options, bool remove) {
   if (options.words.empty() == options.file.empty()) throw InputError("give either a rule or --file");
   std::string text = options.file.empty() ? rule_of(options) : read_input(options.file);
+  const std::regex names_networks(R"(^(\w+ ){0,2}(as ?\d+|country)\b)", std::regex::icase);
+  if (options.file.empty() && std::regex_search(text.substr(0, 64), names_networks))
+    throw InputError("a country or an AS is a list: seawall rules sync LIST FILE.mmdb --select RU,AS64500");
   if (options.file.empty()) rules::parse_change(text);
   if (!remove) return text;
   std::string removals;
@@ -164,7 +169,12 @@ std::string list_path(const WriteOptions& options) {
 void sync(Context& context, const WriteOptions& options) {
   http::Query query = {{"column", options.column}};
   if (!options.words.empty()) query["rule"] = fmt::to_string(fmt::join(options.words, " "));
-  write(context, options, {"PUT", list_path(options), query, read_input(options.file)});
+  if (options.selected.empty() && options.file.ends_with(".mmdb"))
+    throw InputError("name what to take from an MMDB file, as in --select RU,AS64500");
+  write(
+      context, options,
+      {"PUT", list_path(options), query,
+       options.selected.empty() ? read_input(options.file) : list_from_mmdb(options.file, options.selected)});
 }
 
 void undo(Context& context, const WriteOptions& options) {
@@ -268,6 +278,12 @@ void add_rules_commands(CLI::App& app, Context& context) {
         ->add_option("rule", options->words,
                      "What to do with them, such as: limit 100 for 1h (default: drop)")
         ->type_name("WORD");
+    command
+        ->add_option("--select", options->selected,
+                     "The countries and autonomous systems to take from an MMDB file, as in RU,AS64500")
+        ->delimiter(',')
+        ->allow_extra_args(false)
+        ->type_name("NAMES");
     command
         ->add_option("--column", options->column,
                      "The CSV column or JSON field that holds the addresses, or two columns as in 1-2")
