@@ -85,6 +85,7 @@ def test_rules_name_accounts_and_fingerprints_and_spare_partners():
     assert [mesh.client(f"100.97.{n}.2").ask_once(headers=stolen).status for n in range(3)] == [403, 200, 200]
     assert [mesh.client(service=n).ask_once(path).status for path in ("/tls", "/plain") for n in (0, 1)] == [403, 200, 200, 403]
     assert mesh.metrics("a1")['rules_requests_matched_total{rule="count requests"}'] == 7
+    assert mesh.ask(headers={"X-API-Key": "decoy"} | stolen).status == 403
     enforce(mesh, f"remove requests account {account}")
     assert mesh.ask(headers=stolen).status == 200
 

@@ -6,6 +6,7 @@
 
 #include "gateway/request_rules.pb.h"
 #include "gateway/rule_meters.hpp"
+#include "proxy/keys/credentials.hpp"
 #include "rules/patterns.hpp"
 #include "rules/request_match.hpp"
 #include "rules/text.hpp"
@@ -49,7 +50,7 @@ class Facts {
       case Kind::from:
         return condition.source.contains(query_.client);
       case Kind::account:
-        return account() == condition.account;
+        return carries(condition.account);
       case Kind::ja4:
         return !query_.fingerprint.empty() && fits(query_.fingerprint);
       case Kind::path:
@@ -97,6 +98,16 @@ class Facts {
     if (!account_) account_ = key_.account_of(query_.credential);
     return *account_;
   }
+  /// A decoy in an earlier header must not hide the credential that the application reads.
+  bool carries(std::uint64_t wanted) {
+    if (accounts_.empty()) {
+      accounts_.push_back(account());
+      for (const proxy::Field& field : query_.head->fields) {
+        if (proxy::is_usual_credential(field)) accounts_.push_back(key_.account_of(field.value));
+      }
+    }
+    return std::ranges::count(accounts_, wanted) > 0;
+  }
   const std::string& path() {
     if (!path_) path_ = rules::normal_path(query_.head->target).value_or("");
     return *path_;
@@ -105,6 +116,7 @@ class Facts {
   const proxy::Query& query_;
   const TraitKey& key_;
   std::optional<std::uint64_t> account_;
+  absl::InlinedVector<std::uint64_t, 4> accounts_;
   std::optional<std::string> path_;
 };
 
