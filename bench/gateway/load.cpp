@@ -225,7 +225,8 @@ class Crowd {
       co_return false;
     }
     ++board_.waits[std::min<size_t>((Clock::now() - began) / kBucket, kBuckets - 1)];
-    const bool refused = answer.head().status == 503 || answer.body().find("\"key_held\"") != std::string::npos;
+    const bool refused =
+        answer.head().status == 503 || answer.body().find("\"key_held\"") != std::string::npos;
     const bool is_right =
         answer.head().status == 200 && answer.body() == padded(number, demand_.answer_bytes);
     if (is_right || refused) {
