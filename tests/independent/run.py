@@ -21,7 +21,7 @@ WORLD = [f"sites.count={SITES}", "internet.networks=200", "rules.initial=0", "ru
 # What a schedule can do on a node's host, beside the lab's own events.
 SIGNALS = {
     "reload": ("HUP", r"seawall (site|gateway|controller) "),
-    "handover": ("USR2", r"seawall site "),
+    "handover": ("USR2", r"seawall (site|gateway) "),
     "kill_shard": ("KILL", r"gateway-shard$"),
     "freeze_shard": ("STOP", r"gateway-shard$"),
     "kill_bird": ("KILL", r"^\S*bird "),
