@@ -44,3 +44,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Webhooks and old DNS records show origins | They do not pass through the mesh |
 | Bots that behave like clients are served | Only the application knows its accounts |
 | One network larger than any site hurts its neighbours | BGP cannot split a network |
+
+## A gateway's restart at peak
+
+It gave 8 and 23 requests a 503 in two runs, which breaks promise 3, although every retry succeeded. See [handing-connections-over.md](handing-connections-over.md).
