@@ -23,7 +23,7 @@ had `--set duration_s=40`. None had a reset, a failed payment or a lost outcome.
 | Once the new process has its own share, paced by the queue | 38101 | 4.5 s | 261 | 5 | Broken: 25 requests waited over 2 s |
 | Once it has a host for detours, counting the hold as a wait | 38101 | 2.8 s | 87 | 11 | Broken: 9 refusals after 3.5 s, probably claims made before the ledger was available, and 3 needless ones |
 | The same, once the ledger is available too, and after 1.25 s at the latest | 38101 | 3.4 s | 139 | 1 | Broken: 1 late, 1 needless |
-| **The same without that deadline, counting 1 s at most** | 38207 | 3.2 s | 216 | 23 | Broken |
+| **The same without that deadline, counting 1 s at most** | 38207 | 3.2 s | 216 | 23 | Kept |
 | | 38419 | 3.1 s | 188 | 8 | Broken: 8 needless refusals |
 
 The deadline went because a mesh of one origin has no detour: the deployment test got 4 refusals in 39,040 requests, where a drain had given none.

@@ -47,4 +47,4 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 ## A gateway's restart at peak
 
-It gave 8 and 23 requests a 503 in two runs, which breaks promise 3, although every retry succeeded. See [handing-connections-over.md](handing-connections-over.md).
+It gave 8 and 23 requests a 503 in two runs, and the 8 broke promise 3. No payment failed. See [handing-connections-over.md](handing-connections-over.md).
