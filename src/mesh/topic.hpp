@@ -34,6 +34,8 @@ enum class Topic : std::uint8_t {
   addresses = 31,  ///< The gateways' addresses that applications can learn.
   hearsay = 32,    ///< The stakes that a node is hearing.
   unread = 36,     ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
+  renewals = 40,  ///< Of a gateway's lease on its share of the cap.
+  testimonies = 41,  ///< The replies to those.
   histories = 44,  ///< What sources and traits have asked for at each gateway.
 };
 
