@@ -209,10 +209,21 @@ void Station::start_voter() {
     voter_->deliver_reaches(keeper, reaches);
 }
 
+void Station::watch_disk(const VoterThread::Status& voter, Instant now) {
+  if (voter.is_opening || !disk_.begin_trial(voter.published, now)) return;
+  const auto write = [file = node_.directories().state / "ledger" / "trial"] {
+    write_file(file, "trial\n");
+    return std::filesystem::remove(file);
+  };
+  disk_trials_.run(write, [this](const Outcome<bool>&) { disk_.end_trial(Clock::now()); });
+}
+
 void Station::report(Instant now) {
   const VoterThread::Status voter = voter_status().value_or(VoterThread::Status());
   receipts_.tick(voter, now);
-  Health fields = health_of(voter, wish_, is_stopping_);
+  watch_disk(voter, now);
+  // Like one that is stopping, a slow voter is seated only where there is no majority without it.
+  Health fields = health_of(voter, wish_, is_stopping_ || disk_.is_slow(now));
   for (const NodeId keeper : receipts_.awaited(voter)) {
     if (const config::Member* member = node_.config().find_member(keeper))
       fields.add_awaited_keepers(member->name);
@@ -243,6 +254,7 @@ http::Json Station::status() const {
                     {"ranges", voter.ranges.count()},
                     {"has_all_answers", voter.run != 0 && voter.lacking_answers.none()}};
   if (receipts_.is_overdue(Clock::now())) status["error"] = fmt::format("it lacks {}", kNoKeeper);
+  if (disk_.is_slow(Clock::now())) status["error"] = "its disk takes over a second for a write";
   if (!voter.disk_error.empty()) status["error"] = voter.disk_error;
   for (const NodeId id : voter.awaited) status["waits_for"].push_back(name_in(roster_, id));
   return status;

@@ -5,6 +5,7 @@
 #include "base/thread_pool.hpp"
 #include "ledger/keeper.hpp"
 #include "ledger/receipts.hpp"
+#include "ledger/slow_disk.hpp"
 #include "ledger/voter_lane.hpp"
 #include "node/node.hpp"
 
@@ -42,6 +43,7 @@ class Station {
   void load_roster();
   void start_voter();
   void seat_voter();
+  void watch_disk(const VoterThread::Status& voter, Instant now);
   void report(Instant now);
   void collect(node::Metrics& metrics) const;
 
@@ -63,6 +65,8 @@ class Station {
   Lifetime lifetime_;
   std::optional<VoterLane> voter_;
   ThreadPool saver_{node_.loop(), 1};
+  SlowDisk disk_;
+  ThreadPool disk_trials_{node_.loop(), 1};
   Ticker reporter_;
 };
 

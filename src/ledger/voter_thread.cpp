@@ -51,6 +51,7 @@ void VoterThread::configure(config::LedgerSettings settings, ReceiptNeed need) {
 VoterThread::Status VoterThread::status() const {
   const std::lock_guard lock(mutex_);
   Status status = status_;
+  status.published = published_;
   if (!status.is_opening && Clock::now() - published_ > kStall) {
     status.run = 0;
     status.disk_error = "it has not finished a read or a write for seconds";

@@ -19,6 +19,7 @@ class VoterThread {
   struct Status : Voter::Status {
     std::uint64_t size_bytes = 0;
     bool is_opening = true;  ///< Its first step may take long.
+    Instant published;
   };
 
   /// If receipts are needed, every commit has a reach, which wants one if the voter has voted for a claim. So
