@@ -27,6 +27,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "Clients are refused for want of room at the origins. See `seawall status`."
+      - alert: SeawallCapUnusable
+        expr: seawall_cap_awaits_confirmations == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Requests are refused below the cap, because the applications are slow to confirm them. Set `expect_continue` or `count_on_ack`; see docs/cap.md."
       - alert: SeawallRequestsFailing
         expr: >-
           sum by (service) (rate(seawall_service_requests_total{outcome="failed"}[1m]))

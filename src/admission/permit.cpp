@@ -5,8 +5,8 @@
 namespace seawall::admission {
 namespace {
 
-/// A server says 100 a moment before the request reaches the application's own code, and its clock.
-constexpr Duration kSlackAfterContinue = 20ms;
+/// A request draws its ACK or its 100 a moment before it reaches the application's own code, and its clock.
+constexpr Duration kSlack = 20ms;
 
 /// For a number that no other process writes, and so needs no locked instruction.
 void add(std::atomic<int>& number, int change) {
@@ -15,10 +15,11 @@ void add(std::atomic<int>& number, int change) {
 
 }  // namespace
 
-Permit::Permit(ShardEnd& shard, const Request& request) : shard_(&shard), request_(request) {}
+Permit::Permit(ShardEnd& shard, const Request& request) : shard_(&shard), listener_(&shard), request_(request) {}
 
 Permit::Permit(Permit&& other) noexcept
     : shard_(std::exchange(other.shard_, nullptr)),
+      listener_(std::exchange(other.listener_, nullptr)),
       request_(other.request_),
       application_(other.application_),
       sent_(other.sent_),
@@ -33,7 +34,7 @@ Permit::~Permit() {
     shard_->shard_.return_unused(request_);
     shard_->shard_.schedule(Clock::now());
   } else if (continued_ != nullptr) {
-    settle(Clock::now() + kSlackAfterContinue);
+    settle(Clock::now() + kSlack);
   } else {
     ShardEnd& shard = *shard_;
     shard.send({Note::Kind::lost, ++shard.last_number_, application_});
@@ -52,14 +53,22 @@ void Permit::mark_sent(const Endpoint& application) {
 }
 
 void Permit::report_silence(const std::optional<Endpoint>& own_end) {
-  if (shard_ == nullptr || sent_ == nullptr) return;
+  if (listener_ == nullptr || sent_ == nullptr) return;
+  if (shard_ == nullptr) return listener_->send({Note::Kind::silence, 0, application_});
   if (own_end && number_ == 0) number_ = ++shard_->last_number_;
   shard_->send({Note::Kind::silence, number_, application_, own_end});
 }
 
+void Permit::report_delivered(Instant arrived) {
+  if (ShardEnd* shard = shard_) {
+    settle(arrived + kSlack);
+    listener_ = shard;
+  }
+}
+
 void Permit::report_continued() {
   if (shard_ == nullptr || continued_ != nullptr) return;
-  auto& [due, permit] = shard_->continued_.emplace_back(Clock::now() + kSlackAfterContinue, this);
+  auto& [due, permit] = shard_->continued_.emplace_back(Clock::now() + kSlack, this);
   continued_ = &permit;
   shard_->next_continued_.set_no_later_than(due);
 }
@@ -77,6 +86,7 @@ void Permit::settle() {
 
 void Permit::settle(Instant read) {
   ShardEnd& shard = *std::exchange(shard_, nullptr);
+  listener_ = nullptr;
   shard.shard_.mark_read(request_, read);
   if (sent_ != nullptr) {
     add(sent_->unread, -1);

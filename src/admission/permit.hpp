@@ -23,6 +23,8 @@ class Permit {
   void mark_sent(const Endpoint& application);
   /// It has waited a while with no sign that it was read. Give `own_end` if it has arrived whole.
   void report_silence(const std::optional<Endpoint>& own_end);
+  /// It counts as read since it arrived at the application's host. Its silence may still be reported.
+  void report_delivered(Instant arrived);
   /// The application has said 100.
   void report_continued();
   /// Its answer has begun.
@@ -34,6 +36,7 @@ class Permit {
   void settle(Instant read);
 
   ShardEnd* shard_;  // null once it is settled
+  ShardEnd* listener_;  // for its silence
   Request request_;
   Endpoint application_;
   Counts::Sent* sent_ = nullptr;

@@ -9,6 +9,9 @@ namespace {
 /// Only what is written takes memory.
 constexpr size_t kMostAllowanceBytes = size_t{256} << 20;
 
+/// Longer than the time between two scrapes.
+constexpr Duration kAdviceLasts = 1min;
+
 void add(Counters& sum, const Counters& more) {
   sum.granted += more.granted;
   sum.refused += more.refused;
@@ -117,8 +120,11 @@ void SupervisorEnd::review_allotment() {
 // By Little's law, a request holds its permit unread for `unread / granted` seconds, and then for one more.
 void SupervisorEnd::measure_usable_share() {
   unread_.add(counts_[Counts::kUnread], kTickPeriod);
-  const std::uint64_t granted = counters().granted;
-  granted_.add((granted - std::exchange(granted_before_, granted)) / to_seconds(kTickPeriod), kTickPeriod);
+  const Counters earlier = std::exchange(before_, counters());
+  granted_.add((before_.granted - earlier.granted) / to_seconds(kTickPeriod), kTickPeriod);
+  const double busy = kBusyLoad * supervisor_.share().total();
+  if (before_.refused > earlier.refused && usable_rps() < busy && supervisor_.demand() > kBusyLoad * usable_rps())
+    awaits_confirmations_until_ = Clock::now() + kAdviceLasts;
 }
 
 double SupervisorEnd::usable_rps() const {
@@ -186,6 +192,7 @@ http::Json SupervisorEnd::status() const {
   }
   return {{"share_rps", supervisor_.share().total()},
           {"usable_rps", usable_rps()},
+          {"awaits_confirmations", awaits_confirmations()},
           {"unread", counts_[Counts::kUnread]},
           {"home_rps", supervisor_.share().home()},
           {"inherited_rps", supervisor_.share().inherited()},
@@ -217,6 +224,7 @@ void SupervisorEnd::collect(node::Metrics& metrics) const {
   metrics.gauge("cap_usable",
                 "What it can send of its share, while its applications are as slow to confirm requests.",
                 usable_rps());
+  metrics.gauge("cap_awaits_confirmations", "1 for a minute after it has refused requests because its applications are slow to confirm them.", awaits_confirmations() ? 1 : 0);
   metrics.gauge("cap_unread", "Requests that hold a permit because they are not known to have been read.",
                 counts_[Counts::kUnread]);
   metrics.gauge("cap_demand", "Requests a second that ask for a permit, without flooders.",

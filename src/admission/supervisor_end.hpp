@@ -40,6 +40,8 @@ class SupervisorEnd {
   void measure_usable_share();
   [[nodiscard]] double usable_rps() const;
   void tell_gateways(const Supervisor::Orders& orders, Instant now);
+  /// Whether it has lately refused requests while many of its permits waited for confirmations.
+  [[nodiscard]] bool awaits_confirmations() const { return Clock::now() < awaits_confirmations_until_; }
   void instruct_shards(const Supervisor::Orders& orders);
 
   /// Summed over all shards, past and present.
@@ -64,7 +66,8 @@ class SupervisorEnd {
   std::vector<bool> is_busy_;  // by shard
   Average unread_{.span_s = 5};
   Average granted_{.span_s = 5};  // a second
-  std::uint64_t granted_before_ = 0;
+  Counters before_{};  // at the last tick
+  Instant awaits_confirmations_until_;
   Ticker staker_;
 };
 

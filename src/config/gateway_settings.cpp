@@ -157,6 +157,7 @@ ApplicationSettings read_application(TomlTable table, const Service& service, si
   }
   settings.keys = read_keys(table, service);
   table.read("expect_continue", settings.expect_continue);
+  table.read("count_on_ack", settings.count_on_ack);
   table.read("hiding", settings.hiding);
   for (const auto& value : table.list("hidden_addresses"))
     settings.hidden_addresses.push_back(value.address());

@@ -52,6 +52,10 @@ struct ApplicationSettings {
   std::uint32_t max_in_flight = 0;
   std::uint32_t max_rps = 0;
   bool expect_continue = false;
+  /// Lets any slow server use about 97% of the cap. It is off because a server that was frozen then wakes to
+  /// more than the cap. Turn it on for one that bears that, and not `expect_continue`.
+  /// See journal/counting-on-acknowledgements.md.
+  bool count_on_ack = false;
   bool hiding = true;
   std::vector<IpAddress> hidden_addresses;  ///< Besides the gateway's, like the next.
   std::vector<Prefix> shown_addresses;

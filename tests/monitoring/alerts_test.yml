@@ -32,6 +32,19 @@ tests:
           - exp_labels: { severity: critical, service: pay }
             exp_annotations: { summary: Over 5% of requests to pay get a server error or no answer. }
 
+  - name: Refusals for slow confirmations name the remedy, unless they pass
+    interval: 1m
+    input_series:
+      - { series: 'seawall_cap_awaits_confirmations{instance="ams-1"}', values: 0 1 0 0 1+0x4 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: SeawallCapUnusable, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: SeawallCapUnusable
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: ams-1 }
+            exp_annotations:
+              summary: Requests are refused below the cap, because the applications are slow to confirm them. Set `expect_continue` or `count_on_ack`; see docs/cap.md.
+
   - name: One controller's broken path is not a dead node, and no controller at all is an alarm
     interval: 1m
     input_series:

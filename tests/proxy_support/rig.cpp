@@ -39,6 +39,7 @@ class Rig::JudgedTicket final : public proxy::Ticket {
   void report_uploaded() override {}
   void report_silence(const std::optional<Endpoint>&) override {}
   void leave_key_unused(int) override {}
+  void report_delivered(Instant /*arrived*/) override {}
   void report_continued() override { report_read(Report::Outcome::continued); }
   void report_received() override { report_read(Report::Outcome::received); }
   [[nodiscard]] bool is_known_read() const override { return is_known_read_; }

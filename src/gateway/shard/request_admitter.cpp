@@ -125,6 +125,10 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void leave_key_unused(int status) override { key_unused_by_ = status; }
 
+  void report_delivered(Instant arrived) override {
+    if (permit_) permit_->report_delivered(arrived);
+  }
+
   void report_continued() override {
     if (!std::exchange(is_known_read_, true) && permit_) permit_->report_continued();
   }

@@ -20,6 +20,8 @@ class Relay {
     /// The application has said nothing for a while. `own_end` is the connection's, if all of the request has
     /// arrived.
     virtual void on_silence(const std::optional<Endpoint>& own_end) = 0;
+    /// Its host has acknowledged all of the request. Only for a service that counts on that.
+    virtual void on_delivered(Instant arrived) = 0;
     /// It has sent an interim answer, with all of the request at hand.
     virtual void on_continue() = 0;
     /// The application's final head has come. Returns whether to keep a copy of the answer.

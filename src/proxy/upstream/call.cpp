@@ -8,6 +8,10 @@ namespace seawall::proxy {
 namespace {
 
 constexpr Duration kNotableSilence = 250ms;
+/// Linux delays an acknowledgement for so long, in the hope of an answer to carry it.
+constexpr Duration kAckDelay = 40ms;
+/// Acknowledgements raise no event.
+constexpr Duration kAckPeriod = kAckDelay + 10ms;
 /// An application that gives a request up after such a pause of its client is taken to do so for that reason.
 constexpr Duration kStall = 1s;
 /// A client that has only half-closed looks like one that has left, until it is sent something.
@@ -183,6 +187,13 @@ Io Call::try_read() {
   return result == Io::closed ? Io::done : result;
 }
 
+Task<> Call::watch_delivery(Instant& next_look) {
+  const Alarm alarm(context_.alarms, fiber_, next_look);
+  if (co_await fiber_.wait(next_look)) co_return;
+  next_look = Clock::now() + kAckPeriod;
+  if (is_delivered()) std::exchange(on_delivered, nullptr)(Clock::now() - kAckDelay);
+}
+
 Task<std::optional<Trouble>> Call::read_head() {
   if (answer_.done()) {
     answer_ = Parser::for_answer(request_.head().method, sender_of(application_));
@@ -190,8 +201,10 @@ Task<std::optional<Trouble>> Call::read_head() {
     parse();
     on_silence = nullptr;
   }
-  const Instant silent_at = Clock::now() + kNotableSilence;
-  Instant deadline = Clock::now() + context_.application_timeout;
+  const Instant began = Clock::now();
+  const Instant silent_at = began + kNotableSilence;
+  Instant next_look = began + kAckPeriod;
+  Instant deadline = began + context_.application_timeout;
   while (answer_.state() == Parser::State::in_head) {
     if (upload()) deadline = Clock::now() + context_.application_timeout;
     const Io result = try_read();
@@ -201,7 +214,9 @@ Task<std::optional<Trouble>> Call::read_head() {
     }
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
-    if (on_silence && silent_at < deadline) {
+    if (on_delivered && sent_whole_ && next_look < (on_silence ? silent_at : deadline)) {
+      co_await watch_delivery(next_look);
+    } else if (on_silence && silent_at < deadline) {
       if (co_await fiber_.wait(silent_at)) continue;
       std::exchange(on_silence, nullptr)();
       would_be_orphaned_ = is_delivered();  // see proxy/orphans.hpp

@@ -43,6 +43,8 @@ class Call {
 
   /// Called once if the application has said nothing for a while.
   std::function<void()> on_silence;
+  /// Called once if the request is delivered well before its answer, with about the time at which it arrived.
+  std::function<void(Instant)> on_delivered;
   /// Called once the end of a long body has been sent.
   std::function<void()> on_uploaded;
   /// Called at the answer's final head, with its time. Returns whether the connection may be kept.
@@ -56,6 +58,8 @@ class Call {
   [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
   void on_application_gave_up();
   [[nodiscard]] bool is_body_safe_to_leave() const;
+  /// Waits for any event, or until `next_look`, when it looks for the acknowledgement.
+  Task<> watch_delivery(Instant& next_look);
   void on_final_head();
   void choose_ending();
   Io try_read();

@@ -33,6 +33,7 @@ struct Service {
   KeyPolicy keys;
   const VirtualHosts* virtual_hosts = nullptr;  ///< Null if every name at its endpoint is its own.
   std::optional<wire::Passthrough> passthrough;
+  bool counts_on_ack = false;
 
   /// Whether a request that has been prepared for an application is for this service.
   [[nodiscard]] bool is_named_by(const Head& request) const {

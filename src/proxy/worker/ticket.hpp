@@ -99,6 +99,8 @@ class Ticket {
   virtual void report_silence(const std::optional<Endpoint>& own_end) = 0;
   /// The next report, or the ticket's end, also frees the key. `status` is the answer's, or 0 without one.
   virtual void leave_key_unused(int status) = 0;
+  /// The application's host has had all of the request since then, and the service counts that as read.
+  virtual void report_delivered(Instant arrived) = 0;
   /// The application has sent an interim answer, with all of the request at hand.
   virtual void report_continued() = 0;
   /// It has read the request, or never will.
