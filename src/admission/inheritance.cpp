@@ -37,7 +37,8 @@ Inherited Inheritance::granted_until(const LeaseTerms& terms, Instant then) cons
     }
     const size_t needed = terms.witnesses_to_grant() - 1;
     if (grants.size() < needed) continue;
-    std::ranges::sort(grants, std::greater(), [](const auto& one) { return std::pair(one.permits, one.until); });
+    std::ranges::sort(grants, std::greater(),
+                      [](const auto& one) { return std::pair(one.permits, one.until); });
     grants.resize(needed);
     grants.push_back(bequest.own);
     all.permits += std::ranges::min(grants, {}, &Inherited::permits).permits;

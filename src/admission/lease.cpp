@@ -33,7 +33,8 @@ std::uint32_t Lease::choose_kept(Instant now) {
   if (terms_.siblings.empty()) return std::max(terms_.home, margin());
   const int unread = counts_[Counts::kUnread];
   const bool is_pressed = std::cmp_greater_equal(unread + margin() / 2, kept());
-  peak_ = std::max<double>(unread + (is_pressed ? counts_[Counts::kWaiting] : 0),
+  const int ready = std::min(counts_[Counts::kWaiting], counts_.permits(now) - counts_.pool.held());
+  peak_ = std::max<double>(unread + (is_pressed ? std::max(ready, 0) : 0),
                            peak_ * std::exp(-to_seconds(now - renewed_) / kPeakSpanS));
   peak_ = std::min<double>(peak_, terms_.home);
   return static_cast<std::uint32_t>(peak_) + margin();
@@ -72,8 +73,8 @@ void Lease::handle(NodeId from, const Testimony& testimony) {
   if (!testimony.renewed() || sent < terms_since_ || sent > renewed_ || sent <= accepted_) return;
   acceptances_[from] = std::max(acceptances_[from], sent);
   const size_t quorum = accepted_ >= terms_since_ ? terms_.witnesses_to_renew() : terms_.witnesses_to_begin();
-  accepted_ = std::max(
-      {accepted_, accepted_by(terms_.siblings, terms_.siblings.size()), accepted_by(terms_.witnesses, quorum)});
+  accepted_ = std::max({accepted_, accepted_by(terms_.siblings, terms_.siblings.size()),
+                        accepted_by(terms_.witnesses, quorum)});
   while (offers_.front().last_sent < accepted_) offers_.pop_front();
   publish();
 }

@@ -40,7 +40,8 @@ Inherited LeaseEnd::tick(bool may_inherit, Instant now) {
   for (const NodeId id : tells_all ? terms.witnesses : terms.siblings) {
     // A gateway that is heard and hears nobody could neither use its share nor leave it to others.
     const mesh::Peer* peer = node_.mesh().find_peer(id);
-    if (peer != nullptr && peer->reachable) node_.mesh().send_datagram(id, mesh::Topic::renewals, as_bytes(bytes));
+    if (peer != nullptr && peer->reachable)
+      node_.mesh().send_datagram(id, mesh::Topic::renewals, as_bytes(bytes));
   }
   return inheritance_.granted_until(terms, now + kLeastUse);
 }

@@ -24,8 +24,8 @@ struct LeaseTerms {
   /// loses its own share costs more than one that cannot inherit.
   [[nodiscard]] size_t witnesses_to_renew() const { return (witnesses.size() + 2) / 3; }
   [[nodiscard]] size_t witnesses_to_grant() const { return witnesses.size() + 1 - witnesses_to_renew(); }
-  /// For the first lease on these terms. So many also meet any set that grants by an earlier mesh.toml, unless
-  /// a third of the nodes have been added or removed since.
+  /// For the first lease on these terms. So many also meet any set that grants by an earlier mesh.toml,
+  /// unless a third of the nodes have been added or removed since.
   [[nodiscard]] size_t witnesses_to_begin() const { return witnesses.size() / 2 + 1; }
 
   std::uint32_t home = 0;

@@ -15,7 +15,8 @@ void add(std::atomic<int>& number, int change) {
 
 }  // namespace
 
-Permit::Permit(ShardEnd& shard, const Request& request) : shard_(&shard), listener_(&shard), request_(request) {}
+Permit::Permit(ShardEnd& shard, const Request& request)
+    : shard_(&shard), listener_(&shard), request_(request) {}
 
 Permit::Permit(Permit&& other) noexcept
     : shard_(std::exchange(other.shard_, nullptr)),

@@ -35,7 +35,7 @@ class Permit {
  private:
   void settle(Instant read);
 
-  ShardEnd* shard_;  // null once it is settled
+  ShardEnd* shard_;     // null once it is settled
   ShardEnd* listener_;  // for its silence
   Request request_;
   Endpoint application_;

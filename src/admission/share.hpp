@@ -52,7 +52,9 @@ class Share {
   [[nodiscard]] std::uint32_t home() const { return home_; }
   [[nodiscard]] std::uint32_t inherited() const { return home_ > 0 ? inherited_.permits : 0; }
   [[nodiscard]] std::uint32_t own() const { return home_ - std::min(home_, lent_.sum()); }
-  [[nodiscard]] std::uint32_t total() const { return own() + inherited() + (home_ > 0 ? borrowed_.sum() : 0); }
+  [[nodiscard]] std::uint32_t total() const {
+    return own() + inherited() + (home_ > 0 ? borrowed_.sum() : 0);
+  }
   /// Counting only the loans that will still hold then.
   [[nodiscard]] std::uint32_t total_at(Instant then) const;
 

@@ -331,10 +331,10 @@ void Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, cons
     const Peer& peer = peers_.at(id);
     if (peer.origin != origin_) continue;
     // A sibling that has withdrawn frees its share faster than the averages show.
-    report.set_wants(
-        std::lround(peer.report.withdrawn() && !conditions_.withdrawn
-                        ? std::max(0.0, loads.gateway.demand.below(level) / kBorrowAboveLoad - loads.gateway.home)
-                        : std::max(0.0, need / kBusyLoad - loads.gateway.home)));
+    report.set_wants(std::lround(
+        peer.report.withdrawn() && !conditions_.withdrawn
+            ? std::max(0.0, loads.gateway.demand.below(level) / kBorrowAboveLoad - loads.gateway.home)
+            : std::max(0.0, need / kBusyLoad - loads.gateway.home)));
     if (!peer.is_live(now) || asked == 0) continue;
     const auto offer = static_cast<std::uint32_t>(peer.report.wants() * on_loan / asked);
     set_limit(offer - std::min(offer, share_.lent_to(id)), now);

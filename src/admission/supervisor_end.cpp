@@ -123,7 +123,8 @@ void SupervisorEnd::measure_usable_share() {
   const Counters earlier = std::exchange(before_, counters());
   granted_.add((before_.granted - earlier.granted) / to_seconds(kTickPeriod), kTickPeriod);
   const double busy = kBusyLoad * supervisor_.share().total();
-  if (before_.refused > earlier.refused && usable_rps() < busy && supervisor_.demand() > kBusyLoad * usable_rps())
+  if (before_.refused > earlier.refused && usable_rps() < busy &&
+      supervisor_.demand() > kBusyLoad * usable_rps())
     awaits_confirmations_until_ = Clock::now() + kAdviceLasts;
 }
 
@@ -220,11 +221,15 @@ void SupervisorEnd::collect(node::Metrics& metrics) const {
   metrics.counter("cap_moved_clients_total", "Clients asked to reconnect, to even out the origins.",
                   counters.moved);
   metrics.gauge("cap_share", "Requests a second that this gateway may send.", supervisor_.share().total());
-  metrics.gauge("cap_inherited", "The part of its share that comes from siblings that are silent.", supervisor_.share().inherited());
+  metrics.gauge("cap_inherited", "The part of its share that comes from siblings that are silent.",
+                supervisor_.share().inherited());
   metrics.gauge("cap_usable",
                 "What it can send of its share, while its applications are as slow to confirm requests.",
                 usable_rps());
-  metrics.gauge("cap_awaits_confirmations", "1 for a minute after it has refused requests because its applications are slow to confirm them.", awaits_confirmations() ? 1 : 0);
+  metrics.gauge(
+      "cap_awaits_confirmations",
+      "1 for a minute after it has refused requests because its applications are slow to confirm them.",
+      awaits_confirmations() ? 1 : 0);
   metrics.gauge("cap_unread", "Requests that hold a permit because they are not known to have been read.",
                 counts_[Counts::kUnread]);
   metrics.gauge("cap_demand", "Requests a second that ask for a permit, without flooders.",

@@ -66,7 +66,7 @@ class SupervisorEnd {
   std::vector<bool> is_busy_;  // by shard
   Average unread_{.span_s = 5};
   Average granted_{.span_s = 5};  // a second
-  Counters before_{};  // at the last tick
+  Counters before_{};             // at the last tick
   Instant awaits_confirmations_until_;
   Ticker staker_;
 };

@@ -1,5 +1,5 @@
-// Every node's part in the gateways' leases (lease.hpp). It renews a gateway's lease, or grants that gateway's
-// bequest to a sibling. It does neither until what it allowed by the other has cooled.
+// Every node's part in the gateways' leases (lease.hpp). It renews a gateway's lease, or grants that
+// gateway's bequest to a sibling. It does neither until what it allowed by the other has cooled.
 #pragma once
 
 #include <map>

@@ -127,11 +127,14 @@ Table describe_futile_retries(const Json& mesh) {
 Table describe_slow_confirmations(const Json& mesh) {
   std::vector<std::string> names;
   for (const Json& node : nodes_of(mesh)) {
-    if (node.at("up").get<bool>() && field(node, "/cap/awaits_confirmations", false)) names.push_back(node.at("name"));
+    if (node.at("up").get<bool>() && field(node, "/cap/awaits_confirmations", false))
+      names.push_back(node.at("name"));
   }
   if (names.empty()) return {};
-  return {{fmt::format("Slow to have requests confirmed, and so refusing some below the cap: {}", fmt::join(names, " "))},
-          {"Set `expect_continue = true` for the service if its server bears that, or else `count_on_ack = true`."},
+  return {{fmt::format("Slow to have requests confirmed, and so refusing some below the cap: {}",
+                       fmt::join(names, " "))},
+          {"Set `expect_continue = true` for the service if its server bears that, or else `count_on_ack = "
+           "true`."},
           {"docs/cap.md says what each gives up."}};
 }
 
@@ -183,7 +186,7 @@ void print_mesh(const Json& mesh) {
   print_tables({describe_services(field(mesh, "/traffic/services", Json::object()), "/S"), sites, gateways,
                 controllers, Table{Row{rules}}, describe_differences(mesh, "config", "CONFIG"),
                 describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_futile_retries(mesh),
- describe_slow_confirmations(mesh),                obstacles});
+                describe_slow_confirmations(mesh), obstacles});
 }
 
 Json wait_until_ready(Context& context, Duration limit) {

@@ -26,7 +26,9 @@ class SlowDisk {
     if (now - tried_ < kQuick && !is_held_up_) doubted_since_.reset();
   }
 
-  [[nodiscard]] bool is_slow(Instant now) const { return doubted_since_ && now - *doubted_since_ > kPatience; }
+  [[nodiscard]] bool is_slow(Instant now) const {
+    return doubted_since_ && now - *doubted_since_ > kPatience;
+  }
 
  private:
   static constexpr Duration kQuick = 1s;

@@ -83,7 +83,8 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
     policy.on_silence(call_.is_delivered() ? std::optional(lease_.stream().own_end()) : std::nullopt);
   };
   call_.on_uploaded = [&policy] { policy.on_uploaded(); };
-  if (service_.counts_on_ack) call_.on_delivered = [&policy](Instant arrived) { policy.on_delivered(arrived); };
+  if (service_.counts_on_ack)
+    call_.on_delivered = [&policy](Instant arrived) { policy.on_delivered(arrived); };
   const bool wants_websocket = asks_for_websocket(request_.head());
   if (const auto trouble = co_await read_final_head()) co_return trouble;
   Parser& parser = call_.answer();

@@ -129,7 +129,8 @@ std::shared_ptr<Service> Server::make_service(const wire::Service& declared, siz
       Pool(context_.poller, applications, application_tls(declared), most_connections,
            declared.expect_continue()),
       KeyPolicy(declared.keys()), nullptr,
-      declared.has_passthrough() ? std::optional(declared.passthrough()) : std::nullopt, declared.count_on_ack());
+      declared.has_passthrough() ? std::optional(declared.passthrough()) : std::nullopt,
+      declared.count_on_ack());
   service->pool.request_trial = [this, name = declared.name()](const Endpoint& application) {
     wire::BodyTrial wanted;
     wanted.set_service(name);
