@@ -36,7 +36,7 @@ enum class Topic : std::uint8_t {
   unread = 36,       ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
   renewals = 40,     ///< Of a gateway's lease on its share of the cap.
   testimonies = 41,  ///< The replies to those.
-  histories = 44,  ///< What sources and traits have asked for at each gateway.
+  histories = 44,    ///< What sources and traits have asked for at each gateway.
 };
 
 constexpr std::uint8_t kTopicLimit = 64;
