@@ -31,4 +31,17 @@ One shorter run of each at 1:400, with CPU to spare, gave 79.2% and 79.9% on tim
 **Failed tries.** The constants were chosen among about 50 trials against these tests. Without the last change, no choice passed them all. Serving a newcomer just before its deadline left 1 to 2 in 100,
 but took 3 points from the share that is on time, and refused more on open connections. With no backlog, under 95% of the cap was used.
 
+**The backlog is now 0.3.** Once regulars passed a closed door, one of the test's three seeds left 5.4% of the cap unused at five origins of three gateways. That was not new: 3 of 24 seeds had done so before.
+We guessed that a deeper backlog would help, and it did the opposite. These are 24 seeds of that shape:
+
+| Backlog | Seeds under 95% | Mean of the worst use | 503s for 100 resets |
+| --- | --- | --- | --- |
+| 0.6 | 8 | 95.3% | 47 |
+| 0.5 | 6 | 95.7% | 43 |
+| 0.4 | 4 | 96.2% | 33 |
+| 0.3 | 0 | 96.3% | 22 |
+| 0.25 | 0 | 96.4% | 20 |
+
+At 0.25 a seed of three origins at 1:2000 fell under 95%, so the margin is thin on both sides. Refilling in 1.0 or 2.2 s, in place of 1.5, did not help.
+
 **Tests.** The hard limits in `NoLullLeavesTheCapUnusedAndNoRequestWaitsLong` and `ABurstAtOneIsServedWhileTheOthersHaveRoom` are tighter. Their first bounds, and `test_excess_newcomers_are_refused_at_the_handshake`, are still expected to fail.

@@ -12,7 +12,7 @@ constexpr double kSiblingBand = 0.3;
 /// Longer than a newcomer takes from the door's opening to its first request, or the backlog would swing.
 constexpr double kRefillS = 1.5;
 /// Of the reserve. Newcomers at the bottom of a deeper one would get 503, in place of a reset.
-constexpr double kBacklog = 0.4;
+constexpr double kBacklog = 0.3;
 
 /// Falls from 1 to 0 as `load` rises through the `band` above `level`.
 double taper(double load, double level, double band) {
