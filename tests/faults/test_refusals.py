@@ -169,8 +169,10 @@ def test_a_flood_past_one_services_limit_shuts_out_no_client_of_the_others(flood
             return connection.recv(5) == b"hello"
         return False
     bots = [Pool(port=81) for _ in range(480)]
+    sent_at = []
 
     def attack(n):
+        sent_at.append(now())
         if flood == "passthrough":
             return is_greeted(22)
         ask = mesh.client(port=81).ask_once if flood == "newcomers" else bots[n % len(bots)].ask
@@ -179,7 +181,8 @@ def test_a_flood_past_one_services_limit_shuts_out_no_client_of_the_others(flood
                                        [(240, attack), (20, lambda _: mesh.ask()), (5, lambda _: is_greeted(8583))])
     assert tally(payments) == {"200": 200}
     assert sum(links) == 50
-    assert 150 <= sum(served) <= 30 * 12
+    seconds = max(10, max(sent_at) - min(sent_at))  # a sender that is short of CPU falls behind
+    assert 15 * seconds <= sum(served) <= 30 * (seconds + 2)
 
 
 @pytest.mark.several_shards
