@@ -3,11 +3,11 @@
 // done. One that has just started is also sent another's histories whole.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
+#include <set>
 
 #include "admission/cap.pb.h"
 #include "admission/histories.hpp"
+#include "admission/tallies.hpp"
 
 namespace seawall::admission {
 
@@ -20,13 +20,13 @@ class Gossip {
   std::optional<News> take(Instant now);
 
  private:
-  using Activities = absl::flat_hash_map<std::uint64_t, Activity>;
+  using Activities = Tallies<std::uint64_t, Activity>;
 
   static void add(Activities& all, std::uint64_t id, const Activity& activity);
 
   Activities sources_;
   Activities traits_;
-  absl::flat_hash_set<std::uint64_t> crowds_;
+  std::set<std::uint64_t> crowds_;
   Instant next_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
+
 namespace seawall::admission {
 
 void Sockets::open(ConnectionId connection, const IpAddress& client, bool can_evict) {
@@ -33,7 +35,7 @@ void Sockets::close(ConnectionId connection) {
 
 std::vector<SourceId> Sockets::losing_many() const {
   constexpr std::uint32_t kMany = 8;  // any newcomer may lose one or two
-  absl::flat_hash_set<SourceId> sources;
+  std::set<SourceId> sources;
   for (const auto& [connection, source] : leaving_) {
     if (holdings_.at(source).leaving >= kMany) sources.insert(source);
   }

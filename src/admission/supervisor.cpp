@@ -113,7 +113,7 @@ void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instan
 }
 
 void Supervisor::record_traits(const Summary& summary, Instant now) {
-  absl::flat_hash_map<TraitValue, Activity> sums;
+  Tallies<TraitValue, Activity> sums;
   const auto record = [&](TraitValue value, const Activity& activity) {
     histories_.baseline.record(value, activity, now);
     gossip_.add(value, activity);

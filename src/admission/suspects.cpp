@@ -28,7 +28,8 @@ void Suspects::tick(Instant now) {
   top_.clear();
   for (const auto& [source, count] : std::exchange(counts_, {})) top_.push_back({source, count / seconds});
   const auto end = top_.begin() + std::min(kListed, top_.size());
-  std::ranges::partial_sort(top_, end, std::greater(), &Rate::per_s);
+  std::ranges::partial_sort(top_, end, std::greater(),
+                            [](const Rate& each) { return std::pair(each.per_s, each.source); });
   top_.erase(end, top_.end());
 }
 

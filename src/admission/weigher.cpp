@@ -86,9 +86,6 @@ void Weigher::summarize(Summary& summary) {
   summary.texts = std::exchange(texts_, {});
   usage_.clear();
   traits_.clear();
-  // So that no request of a like tick has to wait for them to grow.
-  usage_.reserve(summary.usage.size());
-  traits_.reserve(summary.traits.size());
 }
 
 }  // namespace seawall::admission

@@ -1,10 +1,9 @@
 // A shard's use of the Histories: it weighs requests by them, and counts what its next summary will add.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "admission/histories.hpp"
 #include "admission/summary.hpp"
+#include "admission/tallies.hpp"
 
 namespace seawall::admission {
 
@@ -32,9 +31,9 @@ class Weigher {
   void count_traits(const Traits& traits, const Activity& activity);
 
   Histories histories_;
-  absl::flat_hash_map<SourceId, Usage> usage_;
+  Tallies<SourceId, Usage> usage_;
   Usage unlisted_;
-  absl::flat_hash_map<TraitValue, Activity> traits_;
+  Tallies<TraitValue, Activity> traits_;
   std::vector<Summary::TraitText> texts_;
 };
 

@@ -77,7 +77,10 @@ Crowd::Crowd(const scenario::Scenario& scenario, CrowdOptions options)
 }
 
 void Crowd::gather_at(size_t origin) {
-  for (auto& [slot, connection] : slots_) {
+  std::set<size_t> in_order;  // a hash map's differs in each process
+  for (const auto& [slot, connection] : slots_) in_order.insert(slot);
+  for (const size_t slot : in_order) {
+    ConnectionPtr& connection = slots_.at(slot);
     close(connection);
     connection = seat(connection->host,
                       origin * scenario_.origins.gateways + origins.random.below(scenario_.origins.gateways));
