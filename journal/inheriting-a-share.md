@@ -28,3 +28,10 @@ The bound is never inherited, since nothing proves that a gateway is dead. It is
 - The bound first grew by all waiting requests. Under excess demand those wait for permits, and an heir got 91 of 120. Only those with a permit free now count.
 - With three witnesses the model passed 14 million states unfinished. It has the heir's own and the one that two quorums share: 858,450 states. So Spin does not check the quorums' sizes, loans or changes of `mesh.toml`.
   `Leases.TheCapHoldsThroughRandomFaults` runs the real quorums, on nine or ten nodes.
+
+## Why it is not in the product yet
+
+With a gateway off for 45 s, one run at 1:500 with three sites had 21 s of impact and 23 failed payments, and kept all five promises. That run also had sharing by traits, so the gain is not the leases' alone. The cap held in six tests with real clients.
+
+But the design adds two ways over the cap: a gateway that is suspended with its monotonic clock stopped, and one that is cut off with a very different `mesh.toml`. Two of its own unit tests miss their throughput, with 201 against 204 and 221 against 228,
+and it has not been tried beside a gateway's hand-over. It is kept in `experiments/share_leases` until those are mended. A lease should also end by the wall clock.

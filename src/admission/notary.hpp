@@ -1,8 +1,6 @@
 // Every node's part in the cap: it records the gateways' stakes, and tells each what the others hold.
-// It is a witness to their leases. Sites and controllers also hold copies for gateway/unread_copies.hpp.
+// Sites and controllers also hold copies for gateway/unread_copies.hpp.
 #pragma once
-
-#include <memory>
 
 namespace seawall::node {
 class Node;
@@ -10,8 +8,6 @@ class Node;
 
 namespace seawall::admission {
 
-class Witness;
-
-std::shared_ptr<Witness> add_notary(node::Node& node);
+void add_notary(node::Node& node);
 
 }  // namespace seawall::admission

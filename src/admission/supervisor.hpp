@@ -37,9 +37,8 @@ class Supervisor {
   Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts, const Histories& histories,
              std::uint64_t seed, Instant now);
   void reconfigure(const config::MeshConfig& config, Instant now);
-  /// What the Allotment and the Lease allow.
+  /// What the Allotment allows.
   void set_ceiling(std::uint32_t permits) { share_.set_ceiling(permits); }
-  void inherit(Inherited inherited) { share_.inherit(inherited); }
   void set_conditions(Conditions conditions) { conditions_ = std::move(conditions); }
 
   void handle_summary(ShardIndex shard, const Summary& summary, Instant now);

@@ -1,2 +1,1 @@
 seawall_tests(admission_tests admission flows lab_traffic)
-seawall_model_test(share 300)
