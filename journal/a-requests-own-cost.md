@@ -86,6 +86,28 @@ So with OpenSSL, UDP sockets and today's stored form, a shard at this load canno
 
 We had meant to build a request path that allocates nothing. But tcmalloc was only 4% of the profile, spread over dozens of callers, so it was not built.
 
+## The whole, before and after
+
+Three alternating runs of each on a 32-core AMD EPYC virtual machine. First `bench-gateway --only cost,small,idle --seconds 1`, to see what merging the fixes had cost:
+
+| | `69bbb6f` | Merged, `cdcda87e` |
+| --- | --- | --- |
+| The most carried on 4 cores, a second | 20,937, 20,891, 18,912 | 12,000 each time, which is the ladder's first step |
+| CPU a keyed request there, times nginx | 2.18, 2.10, 2.37 | 3.06, 3.02, 3.30 |
+| `small`, times wireguard-go and HAProxy | 2.65, 2.62, 2.59 | 2.20, 2.22, 2.19 |
+| `idle`, KB | 1.67, 1.63, 1.68 | 2.03, 2.04, 2.03 |
+
+Then after this pass, with [one cipher](one-aead.md) and [batching](batching-by-round-trip.md). The parts ran side by side, which makes nginx dearer too, so the two tables do not compare. The ladder was not run again.
+
+| | `69bbb6f` | `a5315db9` |
+| --- | --- | --- |
+| A keyed request with voters, times nginx: `origin` on 2 cores at 9,000 a second, 20,000 connections, 4 sites | 1.86, 1.87, 1.78 | 1.22, 1.17, 1.10 |
+| The shard's part, µs | 143, 150, 143 | 111, 114, 110 |
+| Median wait, ms | 117 | 126 |
+| Answers of 16 KB, times HAProxy alone | 0.31, 0.30, 0.28 | 0.47, 0.50, 0.51 |
+| `small` | 2.64, 2.49, 2.55 | 2.39, 2.33, 2.01 |
+| `idle`, KB | 1.40, 1.39, 1.40 | 1.90, 1.84, 1.89 |
+
 ## The benchmark
 
 - Its clients use the lab's TLS, whose handshake is far cheaper than OpenSSL's client, and a run says when they offered less than was due.
