@@ -61,6 +61,29 @@ Empty queues now overrule the average of open connections' demand. That seed ros
 With five origins of three gateways one seed in 20 is still under 95%. With all of the above taken out, it was one in 14.
 `EightyOfThemShareATightCapOf120000Fairly` is as close to its edge: it failed on a version that only drew one more random number for each request.
 
+## Making the simulations repeat
+
+One seed gave different results in different processes, and now and then a test failed. Summaries and gossip listed their counts in a hash map's order, which Abseil varies on purpose.
+They now list them in order of arrival (`tallies.hpp`). We did not try sorting, since a shard would have to sort up to 20,000 entries in a tick.
+Every simulation now prints the same figures in separate processes, and under the sanitizers.
+
+It costs a little. These are three alternate runs of `bench-admission` on busy cores, in µs a request. Its target is 3.
+
+| Order | With room | Short of room |
+| --- | --- | --- |
+| The hash map's | 2.72, 2.79, 2.81 | 3.46, 3.55, 3.57 |
+| Of arrival (chosen) | 2.91, 3.09, 2.88 | 3.63, 3.54, 3.51 |
+
+Three tests meet their limits only marginally. They pass on their own seed, but any change of admission's behaviour draws them afresh. We ran them on 30 other seeds for the gateways:
+
+| Test | Limit | On its own seed | Seeds that miss | Worst |
+| --- | --- | --- | --- | --- |
+| `peak_just_like_everybody` | 99% of merchants' requests on time | 99.5% for large ones, 99.6% for others | 4 | 98.2% |
+| `quiet_just_like_everybody` | The same | 99.4% and 99.2% | 5 | 98.3% |
+| `HonestSurge` | No request fails | None does | 1 | 3 fail |
+
+So the 99.8% above was a good draw: against bots that copy the whole mix, merchants get about 99.5%. We have not found where the rest is lost.
+
 ## What it replaced
 
 The separate history of handshakes is gone, as are the arrays by resource, and the sixfold price of eager requests within a history. That price made a steady pool heavy as soon as answers slowed.
