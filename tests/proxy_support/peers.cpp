@@ -27,8 +27,7 @@ Identity::Identity(const std::string& name) {
 
 Peer::Peer(UniqueFd socket) : socket_(std::move(socket)) {
   std::signal(SIGPIPE, SIG_IGN);
-  // Only against hangs: under sanitizers, one answer can take half a minute of CPU to search.
-  const timeval patience{.tv_sec = 100};
+  const timeval patience{.tv_sec = 30};
   const int on = 1;
   setsockopt(fd(), SOL_SOCKET, SO_RCVTIMEO, &patience, sizeof patience);
   setsockopt(fd(), SOL_SOCKET, SO_SNDTIMEO, &patience, sizeof patience);
