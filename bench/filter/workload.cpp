@@ -64,7 +64,7 @@ Flood Workload::flood(Mix mix, bool with_rules) {
     tcp.acknowledgement = is_syn ? 0 : random_();
     flood.frames.push_back(slot_of(example::framed(
         draw < mix.syn + mix.ack ? build_tcp(tcp) : build_udp(tcp.ip, 53, tcp.source_port, Bytes(32)))));
-    flood.is_answered.push_back(is_syn && !(with_rules && is_blocked(flow.client)));
+    flood.is_answered.push_back(is_syn && !(with_rules && is_blocked(flow.client.v4())));
     flood.answers += flood.is_answered.back() ? 1 : 0;
   }
   return flood;

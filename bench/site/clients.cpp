@@ -46,8 +46,8 @@ void Clients::run(const std::stop_token& stop, size_t thread) {
       const auto number =
           static_cast<std::uint32_t>(random.below(kActiveFlows / thread_count_) * thread_count_ + thread);
       const packet::Flow flow = flow_number(number);
-      ip.source = flow.client;
-      ip.destination = flow.service;
+      ip.source = flow.client.v4();
+      ip.destination = flow.service.v4();
       ip.total_bytes = sizeof ip + sizeof tcp + payload_bytes(serial);
       tcp.source_port = flow.client_port;
       tcp.destination_port = flow.service_port;

@@ -172,7 +172,7 @@ class Batch {
       const Frame view = frame(i);
       const Decision decision = Judge(memory_, view, seen(i)).decide();
       Judgement& result = conclude(i, decision.verdict);
-      result.flow = seen(i).flow;
+      result.flow = widen(seen(i).flow);
       space_.gateways[i] = decision.gateway;
       accepted.add_if(decision.verdict == Verdict::syn_answered, i);
       if (is_forwarded(decision.verdict)) result.output = {view.begin + seen(i).ip_offset, seen(i).ip_bytes};

@@ -25,7 +25,7 @@ class SequenceTags {
                                              std::uint32_t handshake_bits) const {
     std::uint64_t hash = 0;
     filter::siphash15(keys_[gateway].low, keys_[gateway].high,
-                      std::uint64_t{flow.client} << 32 | flow.service,
+                      std::uint64_t{flow.client.v4()} << 32 | flow.service.v4(),
                       std::uint64_t{flow.client_port} << 16 | flow.service_port, hash);
     return (gateway << kTagBits) + hash % ((1U << kTagBits) - kWindow) + handshake_bits % (kWindow / 2);
   }

@@ -43,14 +43,14 @@ void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
   } else if (const std::optional<packet::TooBig> error = packet::parse_too_big(packet)) {
     flow = error->flow;
   }
-  if (population_.find_client(flow.client) == nullptr) return;
+  if (population_.find_client(flow.client.v4()) == nullptr) return;
   const bool lost = fate != history::Fate::delivered;
   const bool is_awaited =
       next_is_awaited_[absl::HashOf(flow.client, flow.client_port) % next_is_awaited_.size()].exchange(
           lost || record.syn);
   if (!record.syn && record.bytes == 0 && !lost && !is_awaited) return;
-  record.client = {IpAddress::from_v4(flow.client), flow.client_port};
-  record.client_machine = witness_of(flow.client, witnesses_);
+  record.client = {ip_address_of(flow.client), flow.client_port};
+  record.client_machine = witness_of(flow.client.v4(), witnesses_);
   recorder_.add(record);
 }
 

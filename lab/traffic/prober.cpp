@@ -151,7 +151,7 @@ Prober::Connection* Prober::connection_of(std::uint32_t marker) {
 void Prober::on_answer(ByteView packet) {
   const std::optional<packet::TcpPacket> tcp = packet::parse_tcp(packet);
   if (!tcp || (tcp->flags & packet::kAck) == 0) return;
-  Connection* connection = connection_of(tcp->ip.destination);
+  Connection* connection = connection_of(tcp->ip.destination.v4());
   if (connection == nullptr) {
     answer_to(tcp->acknowledgement - 1) = Clock::now();
   } else if (const std::optional<std::uint32_t> duplicate = duplicate_byte(packet)) {

@@ -84,14 +84,14 @@ const Host& Outside::visitor(NetworkIndex network) {
 Flows Outside::open_flows() const {
   Flows flows;
   for (const NetworkNamespace& network : clients_) flows.merge(established_in(network));
-  absl::erase_if(flows,
-                 [&](const packet::Flow& flow) { return population_.find_client(flow.client) == nullptr; });
+  absl::erase_if(
+      flows, [&](const packet::Flow& flow) { return population_.find_client(flow.client.v4()) == nullptr; });
   return flows;
 }
 
 std::vector<double> Outside::open_connections() const {
   std::vector<double> counts(layout_.topology.networks.size());
-  for (const packet::Flow& flow : open_flows()) ++counts[population_.find_client(flow.client)->network];
+  for (const packet::Flow& flow : open_flows()) ++counts[population_.find_client(flow.client.v4())->network];
   for (const auto& [network, host] : visitors_) counts[network] += established_in(host.network()).size();
   return counts;
 }

@@ -65,7 +65,7 @@ class Cookie {
   }
 
   /// `client_isn` is the sequence number of the SYN: that of the client's first segments, less one.
-  [[nodiscard]] constexpr Cookie sign(const CookieKey& key, const packet::Flow& flow,
+  [[nodiscard]] constexpr Cookie sign(const CookieKey& key, const packet::Ipv4Flow& flow,
                                       uint32_t client_isn) const {
     const Message message = message_for(flow, client_isn);
     uint64_t hash = 0;
@@ -73,8 +73,20 @@ class Cookie {
     return with_mac(hash);
   }
 
-  [[nodiscard]] constexpr bool holds(const CookieKeys& keys, const packet::Flow& flow,
-                                     uint32_t client_isn) const {
+  [[nodiscard]] constexpr Cookie sign(const CookieKey& key, const packet::Flow& flow,
+                                      uint32_t client_isn) const {
+    if (flow.service.is_v4()) return sign(key, narrow(flow), client_isn);
+    // The client's whole address is hashed. The service's is not the sender's to choose, so a digest will do.
+    const auto service = static_cast<uint32_t>(
+        (flow.service.high * 0x9e3779b97f4a7c15 + flow.service.low) * 0xbf58476d1ce4e5b9 >> 32);
+    const Message message = message_for({0, service, flow.client_port, flow.service_port}, client_isn);
+    uint64_t hash = 0;
+    siphash15(key.low, key.high, message.low, message.high, hash, flow.client.high, flow.client.low);
+    return with_mac(hash);
+  }
+
+  template <class AnyFlow = packet::Flow>
+  [[nodiscard]] constexpr bool holds(const CookieKeys& keys, const AnyFlow& flow, uint32_t client_isn) const {
     const CookieKey& key = keys.keys[key_index()];
     return key.is_set() && sign(key, flow, client_isn).value_ == value_;
   }
@@ -104,7 +116,7 @@ class Cookie {
     uint64_t low;
     uint64_t high;
   };
-  [[nodiscard]] constexpr Message message_for(const packet::Flow& flow, uint32_t client_isn) const {
+  [[nodiscard]] constexpr Message message_for(const packet::Ipv4Flow& flow, uint32_t client_isn) const {
     const uint32_t service = flow.service ^ flow.service_port * 0x9e3779b1U;
     return {.low = uint64_t{flow.client} << 32 | client_isn,
             .high = uint64_t{value_ >> kMacBits & 0xff} << 48 | uint64_t{flow.client_port} << 32 | service};

@@ -15,7 +15,7 @@ Judgement NativeFilter::run(std::span<uint8_t> frame, Instant now) const {
   Inspection seen;
   inspect(memory, view, seen);
   const Decision decision = Judge(memory, view, seen).decide();
-  Judgement result = {.verdict = decision.verdict, .flow = seen.flow};
+  Judgement result = {.verdict = decision.verdict, .flow = widen(seen.flow)};
   if (is_forwarded(result.verdict)) result.output = frame.subspan(seen.ip_offset, seen.ip_bytes);
   if (is_answered(result.verdict)) {
     result.output = frame.first(answer_syn(memory, view, seen, decision.verdict, decision.gateway));

@@ -67,19 +67,16 @@ inline Bytes reset_from_client(const packet::Flow& flow, std::uint32_t sequence)
 /// An ICMP "host unreachable" to the sender of `lost`, a segment made above. It is a soft error, which ends
 /// no connection (RFC 1122). If it names the oldest byte that Linux is retransmitting, Linux halves its wait.
 inline Bytes nudge_about(ByteView lost) {
-  constexpr std::uint8_t kHostUnreachable = 1;
-  constexpr size_t kQuotedBytes = sizeof(packet::Ipv4Header) + 8;
-  const auto& header = *reinterpret_cast<const packet::Ipv4Header*>(lost.data());
-  return packet::build_icmp({.source = header.destination, .destination = header.source},
-                            packet::kIcmpUnreachable, kHostUnreachable, 0, lost.first(kQuotedBytes));
+  const packet::Ip ip = packet::parse_ip(lost).value().ip;
+  return packet::build_unreachable({.source = ip.destination, .destination = ip.source}, lost);
 }
 
 inline Endpoint service_of(const packet::Flow& flow) {
-  return {IpAddress::from_v4(flow.service), flow.service_port};
+  return {ip_address_of(flow.service), flow.service_port};
 }
 
 inline Endpoint client_of(const packet::Flow& flow) {
-  return {IpAddress::from_v4(flow.client), flow.client_port};
+  return {ip_address_of(flow.client), flow.client_port};
 }
 
 }  // namespace seawall::flows

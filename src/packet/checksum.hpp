@@ -19,9 +19,16 @@ class Checksum {
     return size % 2 == 0 ? *this : add(uint32_t{bytes[size - 1]} << 8);
   }
 
-  constexpr Checksum& add_pseudo_header(uint32_t source, uint32_t destination, uint8_t protocol,
-                                        uint32_t transport_bytes) {
-    return add(source).add(destination).add(protocol).add(transport_bytes);
+  constexpr Checksum& add_address(uint32_t ipv4) { return add(ipv4); }
+  /// The prefix that marks IPv4 is 0xffff, which is zero in this arithmetic.
+  constexpr Checksum& add_address(const Address& address) {
+    return add(address.high >> 32).add(address.high).add(address.low >> 32).add(address.low);
+  }
+
+  template <class AnyAddress>
+  constexpr Checksum& add_pseudo_header(const AnyAddress& source, const AnyAddress& destination,
+                                        uint8_t protocol, uint32_t transport_bytes) {
+    return add_address(source).add_address(destination).add(protocol).add(transport_bytes);
   }
 
   /// The value for the checksum field. It is zero if a correct checksum was among what was added.

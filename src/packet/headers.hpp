@@ -3,6 +3,8 @@
 
 #include <stdint.h>
 
+#include "packet/address.hpp"
+
 /// Marks a struct that is laid over a frame, at any address. The BPF compiler would read a packed one byte by
 /// byte, although the kernel allows unaligned access to packets.
 #ifdef __bpf__
@@ -19,6 +21,7 @@ constexpr Number swap_network(Number value) {
   if constexpr (__BYTE_ORDER__ == __ORDER_BIG_ENDIAN__) return value;
   if constexpr (sizeof(Number) == 2) return __builtin_bswap16(value);
   if constexpr (sizeof(Number) == 4) return __builtin_bswap32(value);
+  if constexpr (sizeof(Number) == 8) return __builtin_bswap64(value);
 }
 
 /// A field in network order that reads and writes as a host number.
@@ -34,6 +37,20 @@ struct SEAWALL_ON_THE_WIRE BigEndian {
 };
 using Be16 = BigEndian<uint16_t>;
 using Be32 = BigEndian<uint32_t>;
+using Be64 = BigEndian<uint64_t>;
+
+/// The same for a whole Address.
+struct SEAWALL_ON_THE_WIRE Be128 {
+  Be64 high;
+  Be64 low;
+
+  constexpr operator Address() const { return {high, low}; }
+  constexpr Be128& operator=(const Address& address) {
+    high = address.high;
+    low = address.low;
+    return *this;
+  }
+};
 
 constexpr uint16_t kEtherIpv4 = 0x0800;
 constexpr uint16_t kEtherArp = 0x0806;
@@ -43,11 +60,15 @@ constexpr uint16_t kEtherLacp = 0x8809;
 constexpr uint16_t kEtherOuterVlan = 0x88a8;
 constexpr uint16_t kEtherLldp = 0x88cc;
 
+constexpr uint8_t kHopByHop = 0;
 constexpr uint8_t kIcmp = 1;
 constexpr uint8_t kTcp = 6;
 constexpr uint8_t kUdp = 17;
+constexpr uint8_t kRoutingHeader = 43;
+constexpr uint8_t kFragmentHeader = 44;
 constexpr uint8_t kGre = 47;
 constexpr uint8_t kIcmpv6 = 58;
+constexpr uint8_t kDestinationOptions = 60;
 
 constexpr uint8_t kFin = 0x01;
 constexpr uint8_t kSyn = 0x02;
@@ -68,6 +89,8 @@ constexpr uint16_t kFragmentOffset = 0x1fff;
 
 constexpr uint8_t kIcmpUnreachable = 3;
 constexpr uint8_t kIcmpTooBigCode = 4;
+constexpr uint8_t kIcmpv6Unreachable = 1;
+constexpr uint8_t kIcmpv6TooBig = 2;
 
 struct Mac {
   uint8_t bytes[6];
@@ -110,8 +133,25 @@ struct Ipv6Header {
   Be16 payload_bytes;
   uint8_t next_header;
   uint8_t hop_limit;
-  uint8_t source[16];
-  uint8_t destination[16];
+  Be128 source;
+  Be128 destination;
+
+  [[nodiscard]] constexpr uint32_t version() const { return version_class_and_label >> 28; }
+};
+
+/// How IPv6's extension headers begin.
+struct ExtensionHeader {
+  uint8_t next_header;
+  uint8_t further_units;
+
+  [[nodiscard]] constexpr uint32_t bytes() const { return (further_units + 1U) * 8; }
+};
+
+struct FragmentHeader {
+  uint8_t next_header;
+  uint8_t reserved;
+  Be16 offset_and_more;  ///< The offset is in the upper 13 bits, and "more fragments" is the lowest.
+  Be32 id;
 };
 
 /// How both TCP and UDP begin.
@@ -145,26 +185,11 @@ struct IcmpHeader {
   uint8_t type;
   uint8_t code;
   Be16 checksum;
-  Be16 unused;
-  Be16 mtu;  ///< Of a "too big" error.
+  Be16 unused;  ///< In ICMPv6, the upper half of the MTU.
+  Be16 mtu;     ///< Of a "too big" error.
 };
 
-static_assert(sizeof(EthernetHeader) == 14 && sizeof(Ipv4Header) == 20 && sizeof(TcpHeader) == 20);
-
-/// One TCP connection to a service, in host order.
-struct Flow {
-  uint32_t client = 0;
-  uint32_t service = 0;
-  uint16_t client_port = 0;
-  uint16_t service_port = 0;
-
-  constexpr bool operator==(const Flow&) const = default;
-
-  template <class Hash>
-  friend Hash AbslHashValue(Hash hash, const Flow& flow) {
-    return Hash::combine(static_cast<Hash&&>(hash), flow.client, flow.service, flow.client_port,
-                         flow.service_port);
-  }
-};
+static_assert(sizeof(EthernetHeader) == 14 && sizeof(Ipv4Header) == 20 && sizeof(Ipv6Header) == 40 &&
+              sizeof(TcpHeader) == 20);
 
 }  // namespace seawall::packet

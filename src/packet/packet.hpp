@@ -1,22 +1,37 @@
-// Builds and reads whole IPv4 packets, for every program but the filter itself. Numbers are in host order.
+// Builds and reads whole IP packets, for every program but the filter itself. Numbers are in host order.
 #pragma once
 
 #include <array>
 #include <optional>
 #include <span>
 
+#include "base/address.hpp"
 #include "base/bytes.hpp"
 #include "packet/headers.hpp"
 
 namespace seawall::packet {
 
+Address address_of(const IpAddress& address);
+IpAddress ip_address_of(const Address& address);
+
+/// The size of an IP header without options, in that address's family.
+constexpr size_t ip_header_bytes(const Address& address) {
+  return address.is_v4() ? sizeof(Ipv4Header) : sizeof(Ipv6Header);
+}
+
+/// A header of the destination's family.
 struct Ip {
-  uint32_t source = 0;
-  uint32_t destination = 0;
+  Address source;
+  Address destination;
   uint8_t ttl = 64;
   uint16_t id = 0;
-  uint16_t fragment = kDontFragment;  ///< The flags and the offset.
-  ByteView options;                   ///< A multiple of 4 bytes.
+  uint16_t fragment = kDontFragment;  ///< The flags and the offset, as IPv4 has them.
+  /// A multiple of 4 bytes. In IPv6 they are whole extension headers, each of which names what follows it.
+  ByteView options;
+  uint8_t first_extension = kDestinationOptions;
+
+  [[nodiscard]] bool is_v4() const { return destination.is_v4(); }
+  [[nodiscard]] uint8_t icmp_protocol() const { return is_v4() ? kIcmp : kIcmpv6; }
 };
 
 struct Timestamps {
@@ -71,7 +86,7 @@ struct IpPacket {
   ByteView payload;
 };
 
-/// An ICMP "fragmentation needed" error about a packet that a service sent.
+/// An ICMP "fragmentation needed" or ICMPv6 "packet too big" error about a packet that a service sent.
 struct TooBig {
   Ip ip;
   uint16_t mtu = 0;
@@ -83,17 +98,20 @@ struct Ethernet {
   Mac destination{};
   Mac source{};
   std::vector<uint16_t> vlans;  ///< The outermost first.
-  uint16_t type = kEtherIpv4;
+  uint16_t type = 0;            ///< Zero means that of the payload's IP version.
 };
 
 /// Each of these fills in lengths and checksums.
 Bytes build_ip(const Ip& ip, uint8_t protocol, ByteView payload);
 Bytes build_tcp(const TcpPacket& tcp);
 Bytes build_udp(const Ip& ip, uint16_t source_port, uint16_t destination_port, ByteView payload);
-/// `rest` is the second word of the header: the MTU of a "too big" error, or an echo's id and number.
+/// ICMP or ICMPv6. `rest` is the second word of the header: the MTU of a "too big" error, or an echo's id and
+/// number.
 Bytes build_icmp(const Ip& ip, uint8_t type, uint8_t code, uint32_t rest, ByteView payload);
 /// Quotes the header of `offending`, an IP packet, and the 8 bytes after it.
 Bytes build_too_big(const Ip& ip, uint16_t mtu, ByteView offending);
+/// The soft error on which Linux shortens its wait to retransmit. It quotes the same.
+Bytes build_unreachable(const Ip& ip, ByteView offending);
 Bytes build_frame(const Ethernet& ethernet, ByteView payload);
 
 /// Each takes an IP packet, ignores padding after it, and returns views into it. None looks at checksums.
@@ -101,7 +119,7 @@ std::optional<IpPacket> parse_ip(ByteView packet);
 std::optional<TcpPacket> parse_tcp(ByteView packet);
 std::optional<TooBig> parse_too_big(ByteView packet);
 
-/// What follows the Ethernet header and any VLAN tags, if that is IPv4. Otherwise empty.
+/// What follows the Ethernet header and any VLAN tags, if that is IP. Otherwise empty.
 ByteView ip_of_frame(ByteView frame);
 
 /// Whether the checksums of an IP packet are right: its header's, and that of its TCP, UDP or ICMP.

@@ -20,7 +20,7 @@ ReturnPaths::Path path_back(const filter::CleanPacket& packet) {
 void ReturnPaths::note(const filter::CleanPacket& packet, Instant now) {
   if (packet.interface == 0) return;
   if (packet.verdict == filter::Verdict::too_big) return;  // some router's, by a way of its own
-  const std::pair key(packet.flow.client, packet.link);
+  const std::pair key(packet.flow.client.v4(), packet.link);
   if (packet.is_from_speaker) {
     speakers_[packet.link] = {path_back(packet), now};
     if (!newer_.empty()) newer_.erase(key);

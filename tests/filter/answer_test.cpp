@@ -98,7 +98,7 @@ TEST_P(Answers, AreResetsWhenNoDoorIsOpen) {
 }
 
 TEST_P(Answers, LetRegularsThroughAClosedDoor) {
-  const IpAddress client = IpAddress::from_v4(kFlow.client);
+  const IpAddress client = ip_address_of(kFlow.client);
   rig.tables().set_doors(service(), {}, 1, std::array{Door{kSlot, 1}});
   std::vector<Prefix> others;
   for (uint32_t i = 1; i <= 1000; ++i) others.emplace_back(IpAddress::from_v4(client.v4() + i), 32);

@@ -134,9 +134,7 @@ TEST_F(Limits, NoRoutedFloodShutsOutNeighbourDiscovery) {
     auto& header = *reinterpret_cast<Ipv6Header*>(ip.data());
     ip[0] = 0x60;
     header.next_header = kIcmpv6;
-    auto* source = reinterpret_cast<Be32*>(header.source);
-    source[0] = uint32_t{first} << 16;
-    source[1] = next << 8;
+    header.source.high = uint64_t{first} << 48 | next << 8;
     return rig.verdict(framed(ip, {}, kEtherIpv6));
   };
   for (uint32_t sent = 0; sent < 210'000; ++sent) icmp_from(0xfd00, sent);

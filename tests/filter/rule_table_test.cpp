@@ -46,7 +46,7 @@ class Draws {
     const bool is_tcp = random_.chance(0.8);
     const Bytes ip =
         is_tcp ? build_tcp(tcp) : build_udp(tcp.ip, tcp.source_port, tcp.destination_port, payload);
-    return {{IpAddress::from_v4(tcp.ip.source), is_tcp ? packet::kTcp : packet::kUdp, tcp.source_port,
+    return {{ip_address_of(tcp.ip.source), is_tcp ? packet::kTcp : packet::kUdp, tcp.source_port,
              tcp.destination_port, tcp.flags, static_cast<uint16_t>(ip.size()), tcp.ip.ttl,
              tcp.ip.fragment != 0, tcp.ip.fragment != 50},
             framed(ip)};

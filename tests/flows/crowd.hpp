@@ -65,7 +65,7 @@ class Crowd {
       const Instant began = Clock::now();
       const std::vector<packet::Flow> hopeless = watch_.tick(now_, settings_.idle_share);
       time_in_watch += Clock::now() - began;
-      for (const packet::Flow& flow : hopeless) give_up(flow.client, counts.reset);
+      for (const packet::Flow& flow : hopeless) give_up(flow.client.v4(), counts.reset);
       for (; !post_.letters.empty(); post_.letters.pop_front()) deliver(post_.letters.front());
     }
   }
@@ -177,8 +177,8 @@ class Crowd {
     ++counts.packets_out.at(letter.to.value / 2);
     const Frame frame = parse_frame(letter.payload).value_or(Frame());
     const packet::TcpPacket segment = packet::parse_tcp(frame.ip).value_or(packet::TcpPacket());
-    if (frame.kind == Frame::Kind::reply) return send(segment.ip.destination, false);
-    Client& client = clients_.at(segment.ip.source);
+    if (frame.kind == Frame::Kind::reply) return send(segment.ip.destination.v4(), false);
+    Client& client = clients_.at(segment.ip.source.v4());
     if (client.turn == Client::Turn::client && segment.sequence == client.sent - kBytes)
       client.doublings = std::max(client.doublings - 1, 0);
   }

@@ -30,7 +30,7 @@ class World {
 
  private:
   ServerSocket open(TcpState state, TcpKind kind) {
-    ++flow_.client;
+    ++flow_.client.low;
     state.flow = flow_;
     written_ = sent_ = client_has_ = state.acknowledged;
     read_ = received_ = state.received;

@@ -17,7 +17,7 @@ constexpr packet::Flow kFlow = {.client = 0xc6336407, .service = 0xcb007101, .se
 
 config::MeshConfig describe_mesh() {
   config::MeshConfig config;
-  config.services = {{.name = "pay", .endpoint = {IpAddress::from_v4(kFlow.service), kFlow.service_port}}};
+  config.services = {{.name = "pay", .endpoint = {ip_address_of(kFlow.service), kFlow.service_port}}};
   config.sites.emplace_back().machines = {{{.id = {1}, .role = config::Role::site}}};
   config.origins = {
       {.applications = {{"pay", {}}}, .gateways = {{{.id = {3}, .role = config::Role::gateway}}}}};

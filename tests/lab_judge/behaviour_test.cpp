@@ -228,11 +228,12 @@ struct BotsOnBench {
                  Random(1), *bench.dialer, bench.recorder);
     bench.on_packet = [this](ByteView, const packet::TcpPacket& tcp) {
       if (tcp.destination_port != bench.stage.service.port) {
-        if (!tcp.payload.empty()) answered.insert({tcp.ip.destination, tcp.destination_port});
+        if (!tcp.payload.empty()) answered.insert({tcp.ip.destination.v4(), tcp.destination_port});
         return;
       }
-      if ((tcp.flags & (packet::kFin | packet::kRst)) != 0) closed.insert({tcp.ip.source, tcp.source_port});
-      if (tcp.flags == packet::kAck) handshakes.insert({tcp.ip.source, tcp.source_port});
+      if ((tcp.flags & (packet::kFin | packet::kRst)) != 0)
+        closed.insert({tcp.ip.source.v4(), tcp.source_port});
+      if (tcp.flags == packet::kAck) handshakes.insert({tcp.ip.source.v4(), tcp.source_port});
       if (!tcp.payload.empty()) payload_sizes.push_back(tcp.payload.size());
     };
     bots->tick(2);

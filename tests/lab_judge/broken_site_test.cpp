@@ -45,7 +45,7 @@ class CrookedSite {
     const std::scoped_lock lock(mutex_);
     if (flaw_ == SiteFlaw::answers_nothing) return false;
     if (flaw_ == SiteFlaw::spares_connections && probe.flags != packet::kSyn) return true;
-    const std::map<size_t, bool>& changes = drops_[probe.ip.source];
+    const std::map<size_t, bool>& changes = drops_[probe.ip.source.v4()];
     if (flaw_ == SiteFlaw::applies_half && !changes.empty() && !drops_in(changes, written_at_.size()))
       return true;
     return !drops_in(changes, version());

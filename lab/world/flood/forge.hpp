@@ -15,7 +15,7 @@ constexpr std::uint32_t kMarkMultiplier = 0x9e3779b1;
 
 /// The sequence number of a flood segment. It looks random, and lets the lab know its own packets again.
 constexpr std::uint32_t marked_sequence(const packet::Ip& ip) {
-  return (ip.source ^ ip.id) * kMarkMultiplier;
+  return (ip.source.v4() ^ ip.id) * kMarkMultiplier;
 }
 
 /// Any thread may use it, with a generator of its own.

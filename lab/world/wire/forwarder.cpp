@@ -204,7 +204,7 @@ void Forwarder::reach_client(Port port, ByteView packet, const Turn& turn) const
     if (auto to = outsider_at(header.destination); to && to->small_mtu) {
       // The error goes to the anycast address, so perhaps to another site than the packet came from.
       const packet::Ip ip{.source = layout_.router_address(to->network),
-                          .destination = header.source,
+                          .destination = uint32_t{header.source},
                           .id = static_cast<std::uint16_t>(turn.random())};
       return enter_internet(*to, packet::build_too_big(ip, kSmallMtu, packet), turn);
     }

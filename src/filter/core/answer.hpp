@@ -148,7 +148,7 @@ class Answer {
     macs->words[1] = came.words[2] >> 16 | came.words[0] << 16;
     macs->words[2] = came.words[0] >> 16 | came.words[1] << 16;
 
-    const Flow& flow = seen_.flow;
+    const Ipv4Flow& flow = seen_.flow;
     const uint32_t ip_bytes = end_ - ip_offset;
     const uint32_t tcp_bytes = ip_bytes - sizeof(Ipv4Header);
     Checksum ip_sum;

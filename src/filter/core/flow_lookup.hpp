@@ -10,7 +10,7 @@
 namespace seawall::filter {
 
 /// The flow table's entry, which is all key.
-constexpr uint64_t flow_entry(const packet::Flow& flow, uint32_t service_index) {
+constexpr uint64_t flow_entry(const packet::Ipv4Flow& flow, uint32_t service_index) {
   return uint64_t{flow.client} << 32 | uint32_t{flow.client_port} << 16 | (service_index + 1);
 }
 

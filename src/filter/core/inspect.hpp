@@ -18,7 +18,7 @@ struct Inspection {
   uint16_t ip_bytes = 0;
   uint32_t source = 0;
   uint32_t frame_bytes = 0;
-  packet::Flow flow;
+  packet::Ipv4Flow flow;
   uint32_t service_index = 0;
   uint32_t sequence = 0;
   uint32_t acknowledgement = 0;
@@ -49,9 +49,8 @@ inline Verdict for_host(const Policy& policy, const Frame& frame, uint64_t sourc
 inline Verdict of_ipv6(const Policy& policy, const Frame& frame, Inspection& out) {
   const auto* ip = frame.at<const Ipv6Header>(out.ip_offset);
   if (ip == nullptr) return Verdict::malformed;
-  const auto* source = reinterpret_cast<const Be32*>(ip->source);
   out.transport_offset = out.ip_offset + sizeof(Ipv6Header);
-  return for_host(policy, frame, uint64_t{source[0]} << 32 | source[1], ip->next_header, out);
+  return for_host(policy, frame, ip->source.high, ip->next_header, out);
 }
 
 inline bool find_service(const Policy& policy, Inspection& out) {

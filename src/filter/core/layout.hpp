@@ -274,7 +274,7 @@ struct Counters {
 /// What precedes a forwarded or a sampled frame in a ring buffer.
 struct Record {
   uint64_t time_ns;
-  packet::Flow flow;  ///< Of a sample, only the client has a meaning, and only for IPv4.
+  packet::Ipv4Flow flow;  ///< Of a sample, only the client has a meaning, and only for IPv4.
   uint16_t bytes;
   uint16_t frame_bytes;
   uint8_t link;

@@ -1,14 +1,15 @@
-// SipHash of a 15-byte message: the longest that takes only two compressions.
+// SipHash of a message of whole words less a byte. With 15 bytes it takes only two compressions.
 #pragma once
 
 #include <stdint.h>
 
 namespace seawall::filter {
 
-/// `Word` is uint64_t, or a vector of them. `low` holds bytes 0 to 7 and `high` bytes 8 to 14, little-endian.
-template <int kCompressionRounds = 1, int kFinalRounds = 3, class Word>
+/// `Word` is uint64_t, or a vector of them. `low` and `high` hold the last 15 bytes, little-endian, and
+/// `before` any that precede them.
+template <int kCompressionRounds = 1, int kFinalRounds = 3, class Word, class... Words>
 [[gnu::always_inline]] constexpr void siphash15(const Word& key0, const Word& key1, const Word& low,
-                                                const Word& high, Word& out) {
+                                                const Word& high, Word& out, const Words&... before) {
   Word v0 = key0 ^ 0x736f6d6570736575;
   Word v1 = key1 ^ 0x646f72616e646f6d;
   Word v2 = key0 ^ 0x6c7967656e657261;
@@ -35,8 +36,9 @@ template <int kCompressionRounds = 1, int kFinalRounds = 3, class Word>
     rounds(kCompressionRounds);
     v0 ^= word;
   };
+  (absorb(before), ...);
   absorb(low);
-  absorb(high | uint64_t{15} << 56);
+  absorb(high | uint64_t{15 + 8 * sizeof...(before)} << 56);
   v2 ^= 0xff;
   rounds(kFinalRounds);
   out = v0 ^ v1 ^ v2 ^ v3;

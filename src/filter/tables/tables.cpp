@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "filter/core/regulars.hpp"
 #include "filter/tables/policy.hpp"
+#include "packet/packet.hpp"
 
 namespace seawall::filter {
 namespace {
@@ -79,8 +80,8 @@ std::optional<uint32_t> Tables::service_index(const Endpoint& service) const {
 }
 
 uint64_t Tables::entry_of(const packet::Flow& flow) const {
-  const auto index = service_index({IpAddress::from_v4(flow.service), flow.service_port});
-  return index ? flow_entry(flow, *index) : 0;
+  const auto index = service_index({ip_address_of(flow.service), flow.service_port});
+  return index ? flow_entry(narrow(flow), *index) : 0;
 }
 
 bool Tables::add_flow(const packet::Flow& flow) {

@@ -17,14 +17,16 @@ struct Change {
   packet::Be16 service_port;
   packet::Be32 cookie;  ///< Tells this connection from others on the same ports.
 
-  [[nodiscard]] packet::Flow flow() const { return {client, service, client_port, service_port}; }
+  [[nodiscard]] packet::Flow flow() const {
+    return {uint32_t{client}, uint32_t{service}, client_port, service_port};
+  }
 };
 static_assert(sizeof(Change) == 17 && alignof(Change) == 1);
 
 inline void append_change(std::string& changes, bool opened, const packet::Flow& flow, std::uint32_t cookie) {
   Change change{.opened = opened};
-  change.client = flow.client;
-  change.service = flow.service;
+  change.client = flow.client.v4();
+  change.service = flow.service.v4();
   change.client_port = flow.client_port;
   change.service_port = flow.service_port;
   change.cookie = cookie;

@@ -161,14 +161,14 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
     return !found->second.probed;
   }
   // So many from one address are no lucky forgeries. Once open, admission charges them to their source.
-  const auto held = silent_by_source_.find(handshake.flow.client);
+  const auto held = silent_by_source_.find(handshake.flow.client.v4());
   if (held != silent_by_source_.end() && held->second >= source_share() &&
       find_in_use(handshake.flow) == nullptr)
     return false;
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
   if (silent_reminders_.size() < kSilentShare * connections_of_shard(mesh_, config_)) {
     if (silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now}).second)
-      ++silent_by_source_[handshake.flow.client];
+      ++silent_by_source_[handshake.flow.client.v4()];
     // With passthrough the client may be waiting for the server to speak, so it is probed at once.
     const auto service =
         std::ranges::find(config_.services, service_of(handshake.flow), &config::Service::endpoint);
@@ -186,7 +186,7 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
 std::optional<ConnectionTable::Silent> ConnectionTable::take_silent(const packet::Flow& flow) {
   const auto node = silent_.extract(flow);
   if (node.empty()) return std::nullopt;
-  if (--silent_by_source_.at(flow.client) == 0) silent_by_source_.erase(flow.client);
+  if (--silent_by_source_.at(flow.client.v4()) == 0) silent_by_source_.erase(flow.client.v4());
   return node.mapped();
 }
 

@@ -49,7 +49,8 @@ void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
 void ReplyRouter::send_to_site(Frame::Kind kind, WayIn way, ByteView ip) {
   const auto& header = *reinterpret_cast<const packet::Ipv4Header*>(ip.data());
   const auto& tcp = *reinterpret_cast<const packet::TcpHeader*>(&ip[header.header_bytes()]);
-  const packet::Flow flow{header.source, header.destination, tcp.source_port, tcp.destination_port};
+  const packet::Flow flow{std::uint32_t{header.source}, std::uint32_t{header.destination}, tcp.source_port,
+                          tcp.destination_port};
   send_frame(mesh_, lane_of(mesh_, carrier_of(way.site), flow), {kind, way.link, ip});
 }
 

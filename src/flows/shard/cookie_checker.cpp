@@ -56,7 +56,8 @@ bool CookieChecker::append(size_t key_index, std::uint64_t word) {
 std::uint64_t CookieChecker::fingerprint(const Handshake& handshake) const {
   const packet::Flow& flow = handshake.flow;
   const std::uint64_t ports = std::uint64_t{flow.client_port} << 16 | flow.service_port;
-  return digest(keys_.keys[handshake.cookie.key_index()], std::uint64_t{flow.client} << 32 | flow.service,
+  return digest(keys_.keys[handshake.cookie.key_index()],
+                std::uint64_t{flow.client.v4()} << 32 | flow.service.v4(),
                 ports << 32 | handshake.client_isn) ^
          std::uint64_t{handshake.cookie.value()} << 1;
 }

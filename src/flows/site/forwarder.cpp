@@ -119,7 +119,7 @@ void Forwarder::deliver(const KnownFlows::Owner& owner, const Frame& frame, cons
     recent_.note(flow, owner.claim, segment.acknowledgement, frame.link, Instant());
   } else if (acknowledges && recent_.note(flow, owner.claim, segment.acknowledgement, frame.link, now)) {
     const std::scoped_lock lock(mutex_);
-    arrivals_.push_back({IpAddress::from_v4(flow.client), frame.link});
+    arrivals_.push_back({ip_address_of(flow.client), frame.link});
   }
 }
 

@@ -28,7 +28,7 @@ auto HybridTcp::output_at(Instant now) {
 }
 
 std::unique_ptr<TcpConnection> HybridTcp::open(const TcpState& state, Instant now) {
-  kernel_.serve(state.flow.service);
+  kernel_.serve(state.flow.service.v4());
   auto connection = std::make_unique<TcpConnection>(*this, state, now);
   if (const auto older = connections_.find(state.flow); older != connections_.end()) detach(*older->second);
   closing_.erase(state.flow);

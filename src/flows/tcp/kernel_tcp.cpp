@@ -147,8 +147,8 @@ UniqueFd KernelTcp::restore_sent(const TcpState& state, std::initializer_list<By
       socket && set(fd, TCP_REPAIR, TCP_REPAIR_ON) && set<int>(fd, TCP_MAXSEG, state.mss) &&
       set<int>(fd, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE) && set(fd, TCP_QUEUE_SEQ, state.received) &&
       set<int>(fd, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE) && set(fd, TCP_QUEUE_SEQ, state.acknowledged) &&
-      apply_to(::bind, fd, flow.service, flow.service_port) &&
-      apply_to(::connect, fd, flow.client, flow.client_port) && restore_options(fd, state) &&
+      apply_to(::bind, fd, flow.service.v4(), flow.service_port) &&
+      apply_to(::connect, fd, flow.client.v4(), flow.client_port) && restore_options(fd, state) &&
       set(fd, TCP_NODELAY, 1) && std::ranges::all_of(writes, send) &&
       set(fd, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
   return restored ? std::move(socket) : UniqueFd();
