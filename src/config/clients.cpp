@@ -28,7 +28,8 @@ std::string host_in(std::string_view authority) {
 }
 
 Clients clients_of(const MeshConfig& mesh, const Service& service) {
-  Clients clients{service.name, service.endpoint.to_string(), {service.hosts.begin(), service.hosts.end()}};
+  Clients clients{service.name, {}, {service.hosts.begin(), service.hosts.end()}};
+  for (const Endpoint& endpoint : service.endpoints()) clients.endpoints.push_back(endpoint.to_string());
   for (const Service& other : mesh.services) {
     if (other.endpoint != service.endpoint || other.name == service.name) continue;
     for (const std::string& host : other.hosts) {
@@ -47,7 +48,9 @@ bool share_a_host(const Clients& one, const Clients& other) {
 
 Overlap overlap(const Clients& one, const Clients& other) {
   if (one.service == other.service) return Overlap::certain;
-  if (one.endpoint != other.endpoint || !share_a_host(one, other)) return Overlap::none;
+  const bool share_an_endpoint =
+      std::ranges::find_first_of(one.endpoints, other.endpoints) != one.endpoints.end();
+  if (!share_an_endpoint || !share_a_host(one, other)) return Overlap::none;
   return one.is_default() == other.is_default() ? Overlap::certain : Overlap::by_default;
 }
 

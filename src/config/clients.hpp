@@ -11,7 +11,7 @@ namespace seawall::config {
 /// The ledger's roster stores these.
 struct Clients {
   std::string service;
-  std::string endpoint;
+  std::vector<std::string> endpoints;
   std::set<std::string> hosts;         ///< None for the endpoint's default service.
   std::set<std::string> others_hosts;  ///< Those that it would get, had no other service there named them.
 

@@ -155,10 +155,26 @@ std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service)
 
 std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const std::string& origin) {
   const Clients clients = clients_of(mesh, service);
-  std::string text = fmt::format("{} {} {} {} {}", clients.endpoint, clients.hosts, clients.others_hosts,
-                                 origin, key_settings(mesh, service.name).repeat_lost);
+  std::string text = fmt::format("{} {} {} {} {}", fmt::join(clients.endpoints, " "), clients.hosts,
+                                 clients.others_hosts, origin, key_settings(mesh, service.name).repeat_lost);
   for (const KeyScope& scope : key_scopes(mesh, service)) text += "\n" + to_string(scope);
   return stable_hash(text) | 1;
+}
+
+void check_families_share_keys(const MeshConfig& mesh) {
+  for (const Service& v4 : mesh.services) {
+    for (const Service& v6 : mesh.services) {
+      if (!v4.endpoints().back().address.is_v4() || v6.endpoint.address.is_v4() ||
+          v4.endpoint.port != v6.endpoint.port || !uses_ledger(mesh, v4) || !uses_ledger(mesh, v6) ||
+          !share_a_host(clients_of(mesh, v4), clients_of(mesh, v6)) ||
+          !share_an_application(mesh, v4, mesh, v6))
+        continue;
+      throw InputError(
+          R"({0} and {1} have the same application but separate idempotency keys, so a retry over the other )"
+          R"(family would be charged twice. Remove {1}, and give {0} address = ["{2}", "{3}"])",
+          v4.name, v6.name, v4.endpoint.address.to_string(), v6.endpoint.address.to_string());
+    }
+  }
 }
 
 void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {

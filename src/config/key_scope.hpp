@@ -37,4 +37,8 @@ std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const 
 /// Throws InputError, with the remedy, if `next` would take a retry from the time of `earlier` for new.
 void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next);
 
+/// Throws InputError if one application is declared as an IPv4 service and an IPv6 one. Clients change family
+/// between attempts, and each service has keys of its own.
+void check_families_share_keys(const MeshConfig& mesh);
+
 }  // namespace seawall::config

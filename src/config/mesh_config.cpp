@@ -18,6 +18,11 @@ std::string_view to_string(Role role) {
   return kNames.at(static_cast<size_t>(role));
 }
 
+std::vector<Endpoint> Service::endpoints() const {
+  if (!second_address) return {endpoint};
+  return {endpoint, {*second_address, endpoint.port}};
+}
+
 const Member* MeshConfig::find_member(NodeId id) const {
   if (const Member* controller = find_by_id(controllers, id)) return controller;
   if (const Member* gateway = find_gateway(id)) return gateway;
@@ -46,6 +51,21 @@ const Gateway* MeshConfig::find_gateway(NodeId id) const {
 const Origin* MeshConfig::find_origin(std::string_view origin_name) const {
   const auto found = std::ranges::find(origins, origin_name, &Origin::name);
   return found == origins.end() ? nullptr : &*found;
+}
+
+const Service* MeshConfig::find_service(const Endpoint& endpoint) const {
+  const auto found = std::ranges::find_if(services, [&](const Service& one) { return one.is_at(endpoint); });
+  return found == services.end() ? nullptr : &*found;
+}
+
+std::vector<Endpoint> MeshConfig::endpoints() const {
+  std::vector<Endpoint> all;
+  for (const Service& service : services) {
+    for (const Endpoint& endpoint : service.endpoints()) {
+      if (std::ranges::count(all, endpoint) == 0) all.push_back(endpoint);
+    }
+  }
+  return all;
 }
 
 std::vector<const Machine*> MeshConfig::machines() const {

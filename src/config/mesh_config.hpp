@@ -70,6 +70,14 @@ struct Service {
   /// The names that choose it at its endpoint, in lower case, where "*." stands for one label. With none, it
   /// gets whatever no other service there has named.
   std::vector<std::string> hosts;
+  /// The IPv6 address of a service whose `endpoint` is IPv4. Services that share one address share both.
+  std::optional<IpAddress> second_address;
+
+  /// One for each of its families, IPv4 first.
+  [[nodiscard]] std::vector<Endpoint> endpoints() const;
+  [[nodiscard]] bool is_at(const Endpoint& one) const {
+    return one.port == endpoint.port && (one.address == endpoint.address || one.address == second_address);
+  }
 };
 
 /// A server behind a service.
@@ -172,8 +180,11 @@ struct MeshConfig {
   [[nodiscard]] const Site* find_site(std::string_view site_name) const;
   [[nodiscard]] const Gateway* find_gateway(NodeId id) const;
   [[nodiscard]] const Origin* find_origin(std::string_view origin_name) const;
+  /// The first service there, or null.
+  [[nodiscard]] const Service* find_service(const Endpoint& endpoint) const;
 
-  /// In the order of the file.
+  /// In the order of the file. An endpoint that services share comes once.
+  [[nodiscard]] std::vector<Endpoint> endpoints() const;
   [[nodiscard]] std::vector<const Machine*> machines() const;
   [[nodiscard]] std::vector<const Gateway*> gateways() const;
   [[nodiscard]] std::vector<const Member*> members() const;

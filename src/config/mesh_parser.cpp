@@ -108,6 +108,7 @@ class MeshParser {
     };
     limit("prefixes", mesh_.prefixes.size(), filter::kMaxPrefixes);
     limit("service", mesh_.services.size(), filter::kMaxServices);
+    limit("service", mesh_.endpoints().size(), filter::kMaxServices, " pairs of an address and a port");
     limit("filter", mesh_.filter.host_ports.size(), filter::kMaxHostPorts, " host_ports");
     const size_t trusted = mesh_.filter.trusted.size() + mesh_.gateways().size() + mesh_.controllers.size();
     for (const Site& site : mesh_.sites) {
@@ -135,8 +136,12 @@ class MeshParser {
 
   static Prefix read_prefix(const TomlValue& value) {
     const Prefix prefix = value.prefix();
-    if (!prefix.address().is_v4()) value.fail("must be IPv4; IPv6 services are not supported yet");
     if (prefix.length() < 8) value.fail("must be /8 or longer");
+    // The first holds the IPv4-mapped addresses.
+    for (const char* unusable : {"::/8", "fe00::/7"}) {
+      if (Prefix::parse(unusable).value().contains(prefix))
+        value.fail(fmt::format("must not lie in {}", unusable));
+    }
     return prefix;
   }
 
@@ -147,10 +152,19 @@ class MeshParser {
 
   Service read_service(TomlTable& table) {
     Service service{.name = read_name(table.require("name"))};
-    const TomlValue address = table.require("address");
-    service.endpoint = {address.address(), 443};
+    const TomlValue listed = table.require("address");
+    std::vector<IpAddress> addresses;
+    for (const TomlValue& value : listed.list()) {
+      if (!is_announced(addresses.emplace_back(value.address())))
+        value.fail("must lie within one of the prefixes");
+    }
+    std::ranges::sort(addresses);
+    const bool has_both = addresses.size() == 2 && addresses[0].is_v4() && !addresses[1].is_v4();
+    if (addresses.size() != 1 && !has_both)
+      listed.fail("must be an IPv4 address, an IPv6 one, or one of each");
+    service.endpoint = {addresses[0], 443};
+    if (has_both) service.second_address = addresses[1];
     table.read("port", service.endpoint.port, 1, 65535);
-    if (!is_announced(service.endpoint.address)) address.fail("must lie within one of the prefixes");
     if (mesh_.services.size() == kMaxServices) table.fail(fmt::format("is limited to {}", kMaxServices));
     read_front(table, service, mesh_.services, folder_);
     return mesh_.services.emplace_back(std::move(service));

@@ -37,6 +37,7 @@ void check_sharing(TomlTable& table, const Service& service, const Service& othe
   const auto refuse = [&](std::string_view reason) {
     table.require("address").fail(fmt::format("and port belong to {} too, {}", other.name, reason));
   };
+  if (service.endpoints() != other.endpoints()) refuse("so both need the same addresses");
   if (service.protocol == Protocol::tcp || other.protocol == Protocol::tcp)
     refuse(R"(but a service with protocol = "tcp" needs a port of its own)");
   if (service.tls.has_value() != other.tls.has_value()) refuse("so both need a certificate, or neither");
@@ -61,7 +62,8 @@ void read_front(TomlTable& table, Service& service, const std::vector<Service>& 
     if (client_ca) service.tls->client_ca = folder / client_ca->text();
   }
   for (const Service& other : earlier) {
-    if (other.endpoint == service.endpoint) check_sharing(table, service, other);
+    if (std::ranges::any_of(service.endpoints(), [&](const Endpoint& one) { return other.is_at(one); }))
+      check_sharing(table, service, other);
   }
 }
 

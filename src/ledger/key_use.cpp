@@ -8,14 +8,14 @@ namespace seawall::ledger {
 
 config::Clients clients_in(const KeyUse& use) {
   return {.service = use.service(),
-          .endpoint = use.endpoint(),
+          .endpoints = {use.endpoints().begin(), use.endpoints().end()},
           .hosts = {use.hosts().begin(), use.hosts().end()},
           .others_hosts = {use.others_hosts().begin(), use.others_hosts().end()}};
 }
 
 void set_clients(KeyUse& use, const config::Clients& clients) {
   use.set_service(clients.service);
-  use.set_endpoint(clients.endpoint);
+  use.mutable_endpoints()->Assign(clients.endpoints.begin(), clients.endpoints.end());
   use.mutable_hosts()->Assign(clients.hosts.begin(), clients.hosts.end());
   use.mutable_others_hosts()->Assign(clients.others_hosts.begin(), clients.others_hosts.end());
 }

@@ -24,11 +24,11 @@ constexpr int kFailuresThatSicken = 2;
 class HostChoice {
  public:
   explicit HostChoice(const wire::Service& service)
-      : address_(service.endpoint()),
+      : address_(service.endpoints(0)),
         is_known_(!service.health_host().empty()),
         is_named_(is_known_),
         serves_https_(!service.certificate().empty()) {
-    const Endpoint endpoint = Endpoint::parse(service.endpoint()).value();
+    const Endpoint endpoint = Endpoint::parse(service.endpoints(0)).value();
     const std::string port =
         endpoint.port == (serves_https_ ? 443 : 80) ? "" : fmt::format(":{}", endpoint.port);
     if (is_known_) names_.push_back(service.health_host());

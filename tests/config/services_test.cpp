@@ -68,5 +68,50 @@ TEST(Services, RemovingANameIsNotRenamingIt) {
       ThrowsMessage<InputError>(HasSubstr("former_name")));
 }
 
+/// The example with an IPv6 prefix, that `address` for its service, and perhaps a second called shop.
+MeshConfig with_address(const std::string& address, const std::string& second = "",
+                        const std::string& name = "payments") {
+  std::string text = absl::StrReplaceAll(read_file(test::source_path("examples/mesh.toml")),
+                                         {{R"(["203.0.113.0/24"])", "['203.0.113.0/24', '2001:db8::/48']"},
+                                          {R"("203.0.113.1")", address},
+                                          {R"("payments")", "'" + name + "'"},
+                                          {"{ payments", "{ " + name}});
+  if (second.empty()) return parse_mesh_config(text, "mesh.toml");
+  text = absl::StrReplaceAll(text, {{"{ payments", "{ shop = '10.0.0.41:80', payments"}});
+  return parse_mesh_config(text + "[[service]]\nname = 'shop'\n" + kTls + second, "mesh.toml");
+}
+
+const std::string kBoth = "['2001:db8::1', '203.0.113.1']";
+
+TEST(Services, HaveAnAddressOfEitherFamilyOrOfBoth) {
+  const Endpoint v4 = *Endpoint::parse("203.0.113.1:443");
+  const Endpoint v6 = *Endpoint::parse("[2001:db8::1]:443");
+  EXPECT_THAT(with_address("'2001:db8::1'").endpoints(), testing::ElementsAre(v6));
+  const MeshConfig mesh = with_address(kBoth, "hosts = 'shop.example'\naddress = " + kBoth);
+  EXPECT_THAT(mesh.endpoints(), testing::ElementsAre(v4, v6));
+  EXPECT_EQ(mesh.find_service(v6), mesh.services.data());
+  EXPECT_EQ(mesh.find_service({v6.address, 80}), nullptr);
+
+  for (const char* address : {"[]", "['203.0.113.1', '203.0.113.2']", "['2001:db8::1', '2001:db8::2']",
+                              "['203.0.113.1', '2001:db8::1', '2001:db8::2']"})
+    EXPECT_THAT([&] { with_address(address); }, ThrowsMessage<InputError>(HasSubstr("or one of each")));
+  for (const char* address : {"['203.0.113.1', '2001:db8:1::1']", "'::ffff:203.0.113.1'"})
+    EXPECT_THAT([&] { with_address(address); }, ThrowsMessage<InputError>(HasSubstr("one of the prefixes")));
+  EXPECT_THAT([] { with_address(kBoth, "hosts = 'shop.example'\naddress = '2001:db8::1'"); },
+              ThrowsMessage<InputError>(HasSubstr("both need the same addresses")));
+}
+
+TEST(Services, KeepOneSetOfKeysForBothFamilies) {
+  check_key_scopes(with_address("'203.0.113.1'"), with_address(kBoth));
+  EXPECT_THAT([] { check_key_scopes(with_address(kBoth), with_address("'2001:db8::1'", "", "renamed")); },
+              ThrowsMessage<InputError>(HasSubstr("former_name")));
+
+  MeshConfig twins = with_address("'203.0.113.1'", "address = '2001:db8::1'");
+  check_families_share_keys(twins);
+  twins.origins[0].applications["shop"] = twins.origins[0].applications["payments"];
+  EXPECT_THAT([&] { check_families_share_keys(twins); },
+              ThrowsMessage<InputError>(HasSubstr("charged twice")));
+}
+
 }  // namespace
 }  // namespace seawall::config

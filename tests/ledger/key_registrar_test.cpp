@@ -13,7 +13,7 @@ KeyUse use_of(const std::vector<std::string>& scopes, std::uint64_t secret = 1) 
   KeyUse use;
   use.set_secret(secret);
   use.set_service(scopes[0]);
-  use.set_endpoint("203.0.113.1:443");
+  use.add_endpoints("203.0.113.1:443");
   use.mutable_scopes()->Assign(scopes.begin(), scopes.end());
   return use;
 }
@@ -56,9 +56,9 @@ TEST_F(KeyRegistrar, AFormerScopeFromBeforeTheRecordStaysForARetention) {
 
 TEST_F(KeyRegistrar, AServiceThatHasMovedKeepsItsFormerNameNoLongerForAnotherThatTakesIt) {
   KeyUse moved = both_ways;
-  moved.set_endpoint("203.0.113.2:443");
+  moved.set_endpoints(0, "203.0.113.2:443");
   KeyUse finished = new_way;
-  finished.set_endpoint(moved.endpoint());
+  finished.set_endpoints(0, moved.endpoints(0));
   run(1s, {old_way});
   run(kRetention - 1s, {moved, old_way});
   EXPECT_FALSE(admits(finished));

@@ -67,6 +67,37 @@ TEST_F(Passthrough, TheProxyHeaderComesBeforeAnyOfTheClientsBytes) {
             "\r\n\r\n\0\r\nQUIT\n\x21\x11\x00\x0c\xc6\x33\x64\x07\xc0\x00\x02\x01\xc3\x50\x01\xbbhi"s);
 }
 
+TEST_F(Passthrough, TheProxyHeaderOfAnIpv6ClientHasTheServicesIpv6Address) {
+  proxy::wire::Setup both = setup(true);
+  both.mutable_services(0)->add_endpoints("[2001:db8::1]:443");
+  rig.set_up(both);
+  rig.client_address = *IpAddress::parse("2001:db8::7");
+  auto [client, application] = connect();
+  client.send("hi");
+  const std::string network = "\x20\x01\x0d\xb8" + std::string(11, '\0');
+  EXPECT_EQ(read(application, 54),
+            "\r\n\r\n\0\r\nQUIT\n\x21\x21\x00\x24"s + network + '\7' + network + "\1\xc3\x50\x01\xbbhi");
+}
+
+TEST_F(Passthrough, AReloadEndsOnlyTheConnectionsOfAnAddressThatIsGone) {
+  proxy::wire::Setup changing = setup();
+  auto [v4_client, v4_application] = connect();
+  changing.mutable_services(0)->add_endpoints("[2001:db8::1]:443");
+  rig.set_up(changing);
+  v4_client.send("kept");
+  EXPECT_EQ(read(v4_application, 4), "kept");
+
+  rig.client_address = *IpAddress::parse("2001:db8::7");
+  auto [v6_client, v6_application] = connect();
+  changing.mutable_services(0)->mutable_endpoints()->DeleteSubrange(0, 1);
+  rig.set_up(changing);
+  EXPECT_TRUE(
+      eventually([&] { return rig.with_server([](auto& proxy) { return proxy.connections(); }) == 1; }));
+  EXPECT_EQ(v4_client.read_to_end(), Io::failed);
+  v6_client.send("kept");
+  EXPECT_EQ(read(v6_application, 4), "kept");
+}
+
 TEST_F(Passthrough, EitherEndMayCloseItsSideAndGoOnReading) {
   for (const bool client_is_first : {true, false}) {
     auto [first, second] = connect();
@@ -152,7 +183,7 @@ TEST_F(Passthrough, AConnectionOutlivesAReloadAndAnEviction) {
 TEST_F(Passthrough, AReloadEndsItIfItsServiceIsRenamedOrMovedOrSpeaksHttp) {
   std::vector<proxy::wire::Setup> others{setup(), setup(), plain_setup({server.endpoint()})};
   others[0].mutable_services(0)->set_name("other");
-  others[1].mutable_services(0)->set_endpoint("192.0.2.1:25");
+  others[1].mutable_services(0)->set_endpoints(0, "192.0.2.1:25");
   for (const proxy::wire::Setup& other : others) {
     rig.set_up(setup());
     auto [client, application] = connect();

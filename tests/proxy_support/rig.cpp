@@ -18,7 +18,7 @@ wire::Setup plain_setup(const std::vector<Endpoint>& applications) {
   setup.set_application_timeout_s(60);
   wire::Service& service = *setup.add_services();
   service.set_name("pay");
-  service.set_endpoint("192.0.2.1:443");
+  service.add_endpoints("192.0.2.1:443");
   for (const Endpoint& application : applications) service.add_applications(application.to_string());
   return setup;
 }
@@ -108,7 +108,7 @@ Peer Rig::connect() {
 void Rig::adopt(UniqueFd socket) {
   fcntl(socket.get(), F_SETFL, O_NONBLOCK);
   with_server([&](proxy::Server& server) {
-    server.adopt(next_connection_++, "pay", {*IpAddress::parse(kClientAddress), kClientPort},
+    server.adopt(next_connection_++, "pay", {client_address, kClientPort},
                  std::make_unique<proxy::SocketTransport>(server.poller(), std::move(socket)));
   });
 }

@@ -61,6 +61,8 @@ class Rig final : proxy::Admitter {
   /// The first reports, once there are that many, without those that only say that a request was read.
   std::vector<Report> await_reports(size_t count);
 
+  IpAddress client_address = *IpAddress::parse(kClientAddress);  ///< Of the next connections.
+
  private:
   class JudgedTicket;
 

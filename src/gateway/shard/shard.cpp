@@ -48,7 +48,7 @@ void Shard::obey(const ipc::Message& message) {
     server_.set_up(orders.setup());
     endpoints_.clear();
     for (const auto& service : orders.setup().services())
-      endpoints_[service.name()] = Endpoint::parse(service.endpoint()).value();
+      endpoints_[service.name()] = proxy::endpoints_of(service);
   }
   if (orders.has_trait_key()) admitter_.set_trait_key(ipc::from_bytes<TraitKey>(orders.trait_key()));
   if (orders.has_request_rules()) admitter_.set_rules(orders.request_rules(), message.descriptors.at(0));
@@ -70,7 +70,7 @@ bool Shard::serves(size_t service) const {
   const auto& services = node_.config().services;
   if (service >= services.size()) return false;
   const auto known = endpoints_.find(services[service].name);
-  return known != endpoints_.end() && known->second == services[service].endpoint;
+  return known != endpoints_.end() && known->second == services[service].endpoints();
 }
 
 bool Shard::admit(const IpAddress& client, size_t service) {

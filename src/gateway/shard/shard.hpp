@@ -44,7 +44,7 @@ class Shard {
   node::ShardNode& node_;
   size_t most_connections_;
   rollout::Partners partners_;
-  std::map<std::string, Endpoint> endpoints_;  // of the services in the last setup
+  std::map<std::string, std::vector<Endpoint>> endpoints_;  // of the services in the last setup
   Crowding crowding_;
   ShardReport report_;
   ShardReport reported_;  // without its counts

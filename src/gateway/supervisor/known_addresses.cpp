@@ -66,7 +66,7 @@ std::vector<IpAddress> present_addresses(const config::MeshConfig& mesh, const c
   }
   std::erase_if(known, [&](const IpAddress& address) {
     return proxy::is_loopback(address) || std::ranges::any_of(mesh.services, [&](const auto& one) {
-             return one.endpoint.address == address;
+             return one.endpoint.address == address || one.second_address == address;
            });
   });
   std::ranges::sort(known);

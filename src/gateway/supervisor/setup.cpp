@@ -67,7 +67,7 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
   check_key_headers(mesh, service);
   wire::Service out;
   out.set_name(service.name);
-  out.set_endpoint(service.endpoint.to_string());
+  for (const Endpoint& endpoint : service.endpoints()) out.add_endpoints(endpoint.to_string());
   out.mutable_hosts()->Assign(service.hosts.begin(), service.hosts.end());
   try {
     const auto found = mesh.gateway.services.find(service.name);

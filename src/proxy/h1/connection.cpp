@@ -252,7 +252,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
     request.held_for = std::min(Clock::now() - std::exchange(held_since_, Fiber::kNever), kMostCountedHold);
   H1Reply reply(context_, request, client_);
   Exchange exchange(context_, service_, fiber_, request, reply,
-                    {client_address_, service_->endpoint, client_.uses_tls(),
+                    {client_address_, service_->endpoint_for(client_address_), client_.uses_tls(),
                      certified != nullptr ? std::optional(certified->certificate) : std::nullopt},
                     {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_, last_found_no_room_});
   exchange_ = &exchange;

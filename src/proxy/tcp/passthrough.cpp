@@ -107,7 +107,8 @@ Task<Ending> Passthrough::serve() {
   context_.counters.service(service_->name).add(Served::answered, Clock::now() - began_);
   ticket->report_answered(0, std::nullopt);  // which spends its permit, and keeps its place in flight
   if (service_->passthrough->proxy_protocol())
-    client_.input.append(proxy_header({client_address_, client_port_}, service_->endpoint));
+    client_.input.append(
+        proxy_header({client_address_, client_port_}, service_->endpoint_for(client_address_)));
   co_return co_await link(lease->stream(), lease->application());
 }
 

@@ -9,6 +9,12 @@ IpAddress source_of(const IpAddress& client) {
   return IpAddress::from_bytes(bytes);
 }
 
+std::vector<Endpoint> endpoints_of(const wire::Service& service) {
+  std::vector<Endpoint> endpoints;
+  for (const std::string& text : service.endpoints()) endpoints.push_back(Endpoint::parse(text).value());
+  return endpoints;
+}
+
 std::optional<TlsContext> client_tls(const wire::Service& service) {
   if (service.ticket_key().empty()) return std::nullopt;
   return TlsContext::for_clients(service.certificate(), service.key(), service.client_ca(),

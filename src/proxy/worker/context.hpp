@@ -26,7 +26,7 @@ namespace seawall::proxy {
 /// A reload makes a new one. Requests in flight keep the one under which they were ruled on.
 struct Service {
   std::string name;
-  Endpoint endpoint;
+  std::vector<Endpoint> endpoints;  ///< One for each family.
   std::optional<TlsContext> tls;
   Hider& hider;  ///< The same for every version.
   Pool pool;
@@ -35,11 +35,18 @@ struct Service {
   std::optional<wire::Passthrough> passthrough;
   bool counts_on_ack = false;
 
+  [[nodiscard]] bool is_at(const Endpoint& one) const { return std::ranges::count(endpoints, one) > 0; }
+  /// Where that client has reached it.
+  [[nodiscard]] const Endpoint& endpoint_for(const IpAddress& client) const {
+    return client.is_v4() ? endpoints.front() : endpoints.back();
+  }
   /// Whether a request that has been prepared for an application is for this service.
   [[nodiscard]] bool is_named_by(const Head& request) const {
     return virtual_hosts == nullptr || virtual_hosts->leads_to(authority_of(request), *this);
   }
 };
+
+std::vector<Endpoint> endpoints_of(const wire::Service& service);
 
 /// Both throw InputError for unusable keys or certificates, and return nothing for plain HTTP.
 std::optional<TlsContext> client_tls(const wire::Service& service);

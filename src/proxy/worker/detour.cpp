@@ -9,7 +9,7 @@ detour::wire::Opening opening_for(const Service& service, const Verdict::Detour&
                                   const Sender& sender) {
   detour::wire::Opening opening;
   opening.set_service(service.name);
-  opening.set_endpoint(service.endpoint.to_string());
+  opening.set_endpoint(sender.service.to_string());
   opening.set_client_address(sender.address.bytes().data(), sender.address.bytes().size());
   opening.set_uses_tls(sender.uses_tls);
   if (sender.certificate) {

@@ -25,8 +25,8 @@ bool Guest::is_endless() {
 Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,
                   std::vector<const Guest*>& ended) {
   ++context.counters.guests();
-  Sender sender{IpAddress::from_bytes(as_bytes(opening.client_address())), service->endpoint,
-                opening.uses_tls()};
+  const IpAddress client = IpAddress::from_bytes(as_bytes(opening.client_address()));
+  Sender sender{client, service->endpoint_for(client), opening.uses_tls()};
   if (opening.has_certificate_subject())
     sender.certificate = {.subject = opening.certificate_subject(), .names = opening.certificate_names()};
   for (const std::string& bytes : opening.hidden_addresses()) {

@@ -16,7 +16,7 @@ constexpr Duration kLagPeriod = 25ms;
 
 /// A name may have passed to another service, and so may an address.
 bool succeeds(const wire::Service& next, const Service& old) {
-  return Endpoint::parse(next.endpoint()) == old.endpoint &&
+  return std::ranges::any_of(endpoints_of(next), std::bind_front(&Service::is_at, &old)) &&
          next.has_passthrough() == old.passthrough.has_value() &&
          (next.name() == old.name || next.keys().former().service() == old.name);
 }
@@ -31,7 +31,8 @@ bool takes_guest(const Service& service, const detour::wire::Opening& opening) {
   return !service.passthrough && is_address(opening.client_address()) &&
          std::ranges::all_of(opening.hidden_addresses(), is_address) &&
          (opening.hidden_addresses().empty() || service.hider.is_on()) &&
-         (opening.endpoint().empty() || Endpoint::parse(opening.endpoint()) == service.endpoint) &&
+         (opening.endpoint().empty() ||
+          service.is_at(Endpoint::parse(opening.endpoint()).value_or(Endpoint()))) &&
          is_trusted;
 }
 
@@ -98,7 +99,9 @@ void Server::set_up(const wire::Setup& setup) {
   std::map<Endpoint, std::shared_ptr<Service>> by_endpoint;
   for (const wire::Service& declared : setup.services()) {
     const auto service = services_[declared.name()] = make_service(declared, connections_each);
-    if (!service->passthrough) by_endpoint[service->endpoint] = service;
+    for (const Endpoint& endpoint : service->endpoints) {
+      if (!service->passthrough) by_endpoint[endpoint] = service;
+    }
     for (const auto& [name, old] : before) {
       if (succeeds(declared, *old) && (name == declared.name() || !successors.contains(old.get())))
         successors[old.get()] = service;
@@ -112,7 +115,9 @@ void Server::set_up(const wire::Setup& setup) {
   for (Seat& seat : seats_) {
     if (!seat.connection) continue;
     const Service& old = seat.connection->service();
-    seat.connection->follow(seat.connection->awaits_name() ? by_endpoint[old.endpoint] : successors[&old]);
+    const Endpoint reached = old.endpoint_for(seat.connection->client_address());
+    const auto& successor = seat.connection->awaits_name() ? by_endpoint[reached] : successors[&old];
+    seat.connection->follow(successor && successor->is_at(reached) ? successor : nullptr);
     seat.connection->is_idle() ? unreviewed_.push_back(&seat) : unreviewed_.push_front(&seat);
   }
   apply_conditions();
@@ -124,8 +129,7 @@ std::shared_ptr<Service> Server::make_service(const wire::Service& declared, siz
   for (const std::string& text : declared.applications())
     applications.push_back(Endpoint::parse(text).value());
   auto service = std::make_shared<Service>(
-      declared.name(), Endpoint::parse(declared.endpoint()).value(), client_tls(declared),
-      hiders_.of(declared.name()),
+      declared.name(), endpoints_of(declared), client_tls(declared), hiders_.of(declared.name()),
       Pool(context_.poller, applications, application_tls(declared), most_connections,
            declared.expect_continue()),
       KeyPolicy(declared.keys()), nullptr,
@@ -163,13 +167,16 @@ void Server::name_services(const wire::Setup& setup) {
   std::set<Endpoint> named;
   for (const wire::Service& declared : setup.services()) {
     VirtualHosts::Slot& service = services_.at(declared.name());
-    VirtualHosts& hosts = virtual_hosts_[service->endpoint];
-    if (declared.hosts().empty()) hosts.add("", service);
-    for (const std::string& host : declared.hosts()) hosts.add(host, service);
-    if (!declared.hosts().empty()) named.insert(service->endpoint);
+    for (const Endpoint& endpoint : service->endpoints) {
+      VirtualHosts& hosts = virtual_hosts_[endpoint];
+      if (declared.hosts().empty()) hosts.add("", service);
+      for (const std::string& host : declared.hosts()) hosts.add(host, service);
+      if (!declared.hosts().empty()) named.insert(endpoint);
+    }
   }
   for (const auto& [name, service] : services_) {
-    if (named.contains(service->endpoint)) service->virtual_hosts = &virtual_hosts_[service->endpoint];
+    const Endpoint& endpoint = service->endpoints.front();
+    if (named.contains(endpoint)) service->virtual_hosts = &virtual_hosts_[endpoint];
   }
 }
 
