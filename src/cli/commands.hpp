@@ -14,6 +14,7 @@ void add_found_command(CLI::App& app, Context& context);
 void add_restart_command(CLI::App& app, Context& context);
 void add_status_command(CLI::App& app, Context& context);
 void add_attacks_command(CLI::App& app, Context& context);
+void add_trace_command(CLI::App& app, Context& context);
 void add_rules_commands(CLI::App& app, Context& context);
 void add_check_command(CLI::App& app, Context& context);
 void add_filter_commands(CLI::App& app, Context& context);

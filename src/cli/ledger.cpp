@@ -120,7 +120,11 @@ void print_key(const Context& context, const Json& key) {
   const std::string state = key.at("state");
   const std::string status =
       key.contains("status") ? fmt::format(" (status {})", key["status"].get<int>()) : "";
-  context.print(key, [&] { fmt::print("{}: {}{}\n", state, meanings.at(state), status); });
+  context.print(key, [&] {
+    fmt::print("{}: {}{}\n", state, meanings.at(state), status);
+    if (key.contains("request_id"))
+      fmt::print("It ran as request {}.\n", key["request_id"].get<std::string>());
+  });
 }
 
 http::Query query_for(const Options& options) {

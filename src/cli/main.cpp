@@ -64,6 +64,7 @@ int main(int argc, char** argv) {
   cli::add_found_command(app, context);
   cli::add_status_command(app, context);
   cli::add_attacks_command(app, context);
+  cli::add_trace_command(app, context);
   cli::add_rules_commands(app, context);
   cli::add_restart_command(app, context);
   cli::add_check_command(app, context);

@@ -24,8 +24,8 @@ constexpr std::string_view kAnyAccount =
 /// Of the scopes in which a request may hold the key, in the order in which a repeat is judged by them.
 using Views = std::vector<KeyView>;
 
-Response describe(const Views& views) {
-  return views.empty() ? Response::json({{"state", "unused"}}) : views.front().describe();
+Response describe(const Views& views, const ReadRequestId& read_request_id = {}) {
+  return views.empty() ? Response::json({{"state", "unused"}}) : views.front().describe(read_request_id);
 }
 
 std::string attempts_in(const Views& views) {
@@ -62,7 +62,8 @@ std::optional<Response> resolve(const Views& views, const Resolution& resolution
 
 }  // namespace
 
-void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status) {
+void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status,
+                 ReadRequestId read_request_id) {
   const auto look_up = [&gateway, read_status = std::move(read_status)](const NamedKey& named,
                                                                         const auto& on_views) {
     gateway.look_up_latest({named.keys.begin(), named.keys.end()},
@@ -76,13 +77,14 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
                              on_views(views);
                            });
   };
-  auto on_show = [&node, &gateway, look_up](const http::Request& request, const http::Respond& respond) {
+  auto on_show = [&node, &gateway, look_up, read_id = std::move(read_request_id)](
+                     const http::Request& request, const http::Respond& respond) {
     const NamedKey named = find_key(node.config(), gateway.keyring(), request.query);
-    look_up(named, [&gateway, named, names_attempts = request.query.contains("attempts"),
+    look_up(named, [&gateway, read_id, named, names_attempts = request.query.contains("attempts"),
                     respond](const Views& views) {
       if (views.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
       if (views.empty() && gateway.doubts_secret()) return respond(Response::error(409, kUnprovenSecret));
-      const Response state = describe(views);
+      const Response state = describe(views, read_id);
       respond(names_attempts && state.status == 200 ? Response::json({{"attempts", attempts_in(views)}})
                                                     : state);
     });

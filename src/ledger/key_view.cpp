@@ -44,11 +44,13 @@ std::uint64_t KeyView::digest() const {
   return sum;
 }
 
-Response KeyView::describe() const {
+Response KeyView::describe(const ReadRequestId& read_request_id) const {
   if (is_answered()) {
     const bool replays = has_answer() && is_kept_ && Keyring::covers_all_fields(leading_->binding());
     Json state{{"state", replays ? "answered" : "done"}};
     if (status_) state["status"] = *status_;
+    if (const std::string id = answer_ && read_request_id ? read_request_id(*answer_) : ""; !id.empty())
+      state["request_id"] = id;
     return Response::json(state);
   }
   if (!finding_.majority_heard) return Response::error(503, kNoMajority);

@@ -28,7 +28,7 @@ class KeyView {
   [[nodiscard]] std::string request() const;
   /// Changes with every attempt that takes the key.
   [[nodiscard]] std::uint64_t digest() const;
-  [[nodiscard]] http::Response describe() const;
+  [[nodiscard]] http::Response describe(const ReadRequestId& read_request_id = {}) const;
   /// Whether the key is already as the resolution would leave it.
   [[nodiscard]] bool shows(const Resolution& resolution) const;
   /// Why this resolution must not be applied, if so.

@@ -24,11 +24,14 @@ class GatewayEnd;
 /// Makes the stored form of an answer that an operator supplies for a lost outcome. It may throw InputError.
 using EncodeAnswer = std::function<std::string(const http::Response&)>;
 
+/// Names the request that a stored answer was first given to, or returns an empty text.
+using ReadRequestId = std::function<std::string(const std::string&)>;
+
 /// The supervisor's part, which adds its own status, metrics and API to the node. Each shard has a ShardEnd.
 class Ledger {
  public:
   Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status = {},
-         ReadRedirect read_redirect = {});
+         ReadRedirect read_redirect = {}, ReadRequestId read_request_id = {});
   ~Ledger();
 
   /// Tells the other owners when one of these dies, and counts their claims.

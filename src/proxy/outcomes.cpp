@@ -79,6 +79,10 @@ std::string_view to_string(Refusal refusal) {
   return wording(refusal).name;
 }
 
+std::string_view meaning_of(Refusal refusal) {
+  return wording(refusal).message;
+}
+
 std::optional<Refusal> refusal_named(std::string_view name) {
   const auto* const found = std::ranges::find(kRefusals, name, &Wording::name);
   if (found == kRefusals.end()) return std::nullopt;

@@ -38,6 +38,8 @@ enum class Refusal : std::uint8_t {
 constexpr size_t kRefusalCount = static_cast<size_t>(Refusal::application_timeout) + 1;
 
 std::string_view to_string(Refusal refusal);
+/// As the client is told.
+std::string_view meaning_of(Refusal refusal);
 std::optional<Refusal> refusal_named(std::string_view name);
 /// Carries the refusal's name in Seawall-Status and in a JSON body.
 Answer answer_for(Refusal refusal);

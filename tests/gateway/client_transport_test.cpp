@@ -23,7 +23,7 @@ TEST(ClientTransport, KeepsAWakeUpThatItsRetiredSocketOwed) {
   flows::TcpConnection& opened = *connection;
   proxy::Poller poller;
   proxy::Fiber fiber;
-  ClientTransport transport(poller, std::move(connection));
+  ClientTransport transport(poller, std::move(connection), {});
   transport.attach(&fiber);
   opened.hand_over(now);
   ASSERT_EQ(tcp.sockets(), 1);

@@ -145,6 +145,7 @@ TEST_F(Detours, TheHostsApplicationGetsWhatTheHomesWouldHave) {
   const auto text_of = [](Answer request) {
     request.head.remove("Idempotency-Key");
     request.head.remove("Via");
+    request.head.remove("Seawall-Request-Id");
     std::string text;
     write_head(text, request.head, {});
     return text + request.body;

@@ -192,11 +192,13 @@ std::string hidden(std::string_view text) {
   return out;
 }
 
-void compare_requests(const Answer& direct, const Answer& relayed) {
+void compare_requests(const Answer& direct, const Answer& relayed, const std::string& id) {
   EXPECT_EQ(relayed.head.method + relayed.head.target, direct.head.method + direct.head.target);
-  EXPECT_EQ(written(end_to_end(relayed)),
-            written(without(end_to_end(direct), {"X-Forwarded-For", "CF-Connecting-IP"})) +
-                "Via: 1.1 seawall\nX-Forwarded-For: 198.51.100.7\nX-Forwarded-Proto: http\n");
+  EXPECT_EQ(
+      written(end_to_end(relayed)),
+      written(without(end_to_end(direct), {"X-Forwarded-For", "CF-Connecting-IP"})) +
+          "Via: 1.1 seawall\nX-Forwarded-For: 198.51.100.7\nX-Forwarded-Proto: http\nSeawall-Request-Id: " +
+          id + "\n");
   EXPECT_TRUE(relayed.body == direct.body);
   EXPECT_EQ(written(relayed.trailers), written(direct.trailers));
 }
@@ -253,10 +255,14 @@ TEST(Differential, OnlyTheListedChangesAreMade) {
     };
     Peer straight(application.connect());
     const Answer direct = ask(straight);
-    leaky += compare_answers(direct, ask(through_worker), one.coding);
+    Answer relayed = ask(through_worker);
+    ASSERT_EQ(relayed.head.count("Seawall-Request-Id"), 1);
+    const std::string id = *relayed.head.find("Seawall-Request-Id");
+    relayed.head.remove("Seawall-Request-Id");
+    leaky += compare_answers(direct, std::move(relayed), one.coding);
     const std::vector<Answer> receipts = application.take_receipts();
     ASSERT_EQ(receipts.size(), 2);
-    compare_requests(receipts[0], receipts[1]);
+    compare_requests(receipts[0], receipts[1], id);
   }
   EXPECT_GT(leaky, kCases / 10);
   EXPECT_LT(leaky, kCases / 2);

@@ -71,15 +71,18 @@ TEST_P(Exchanges, OneConnectionCarriesManyRequests) {
 }
 
 TEST_P(Exchanges, TheApplicationLearnsTheTrueClientAndNothingForged) {
-  connect().ask(get("/",
-                    "X-Forwarded-For: 1.1.1.1\r\nX_Forwarded_For: 1.1.1.1\r\nClient-Cert: :AAAA:\r\n"
-                    "Connection: X-Forwarded-For, X-Hop\r\nX-Hop: 1\r\n"));
+  const auto answer =
+      connect().ask(get("/",
+                        "Seawall_Request_Id: 1\r\nSeawall-Request-Id: 2\r\n"
+                        "X-Forwarded-For: 1.1.1.1\r\nX_Forwarded_For: 1.1.1.1\r\nClient-Cert: :AAAA:\r\n"
+                        "Connection: X-Forwarded-For, X-Hop\r\nX-Hop: 1\r\n"));
   std::string received;
   write_head(received, application.receipts().at(0).head, {});
   EXPECT_EQ(
       received,
-      get("/", fmt::format("Via: 1.1 seawall\r\nX-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n",
-                           GetParam() ? "https" : "http")));
+      get("/", fmt::format("Via: 1.1 seawall\r\nX-Forwarded-For: 198.51.100.7\r\nX-Forwarded-Proto: {}\r\n"
+                           "Seawall-Request-Id: {}\r\n",
+                           GetParam() ? "https" : "http", *answer.value().head.find("Seawall-Request-Id"))));
 }
 
 TEST_P(Exchanges, PipelinedRequestsGoInOrderOneAtATimeAndSurviveAHalfClose) {

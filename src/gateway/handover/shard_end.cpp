@@ -39,9 +39,10 @@ void ShardEnd::resume(const Connection& state, UniqueFd application) {
     return;
   auto connection = tunnel_.resume(state.tcp(), service - services.begin());
   if (!connection) return;
-  shard_.resume(connection->id.value, connection->caller.client,
-                std::make_unique<ClientTransport>(shard_.poller(), std::move(connection->tcp)), state.proxy(),
-                std::move(application));
+  shard_.resume(
+      connection->id.value, connection->caller.client,
+      std::make_unique<ClientTransport>(shard_.poller(), std::move(connection->tcp), connection->caller.site),
+      state.proxy(), std::move(application));
 }
 
 void ShardEnd::obey(const ipc::Message& message) {

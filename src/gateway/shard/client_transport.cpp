@@ -20,8 +20,9 @@ bool prefers_kernel() {
 
 }  // namespace
 
-ClientTransport::ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection)
-    : Transport(poller), connection_(std::move(connection)) {
+ClientTransport::ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection,
+                                 config::NodeId site)
+    : Transport(poller), connection_(std::move(connection)), site_(site) {
   connection_->set_user(*this);
   if (!connection_->unread().empty()) poller_.enqueue(*this);  // a handshake must wait for its turn
 }

@@ -3,14 +3,15 @@
 
 #include <memory>
 
-#include "flows/tcp/connection.hpp"
+#include "flows/shard_end.hpp"
 #include "proxy/io/socket_transport.hpp"
 
 namespace seawall::gateway {
 
 class ClientTransport final : public proxy::Transport, flows::TcpConnection::User {
  public:
-  ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection);
+  ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection,
+                  config::NodeId site);
 
   proxy::Io read(std::span<char> into, size_t& count) override;
   proxy::Io write(std::string_view bytes, size_t& count) override;
@@ -25,6 +26,7 @@ class ClientTransport final : public proxy::Transport, flows::TcpConnection::Use
   [[nodiscard]] size_t unacknowledged_bytes() const override;
   [[nodiscard]] size_t held_bytes() const override;
   [[nodiscard]] Duration round_trip() const override;
+  [[nodiscard]] std::uint32_t site() const override { return site_.value; }
 
  private:
   void on_news() override { poller_.enqueue(*this); }
@@ -33,6 +35,7 @@ class ClientTransport final : public proxy::Transport, flows::TcpConnection::Use
 
   std::unique_ptr<flows::TcpConnection> connection_;
   std::unique_ptr<proxy::SocketTransport> kernel_;
+  config::NodeId site_;
   bool is_shut_down_ = false;
   bool is_narrow_ = false;
 };

@@ -406,6 +406,15 @@ void RequestAdmitter::watch(Case& waiting) {
   watched_.insert(&waiting);
 }
 
+std::string RequestAdmitter::account_of(std::string_view credential) const {
+  return RequestTraits(trait_key_, {.credential = credential}).text_of(admission::Trait::credential);
+}
+
+std::string_view RequestAdmitter::name_of_site(std::uint32_t site) const {
+  const config::Member* member = node_.config().find_member({site});
+  return member != nullptr ? std::string_view(member->name) : "";
+}
+
 void RequestAdmitter::check_deadlines(Instant now, bool can_free_keys) {
   for (auto next = watched_.begin(); next != watched_.end();) (*next++)->check_deadline(now, can_free_keys);
   if (!watched_.empty()) deadlines_.set(Clock::now() + kCheckPeriod);

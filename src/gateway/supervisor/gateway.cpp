@@ -4,6 +4,7 @@
 #include "gateway/handover/restarts.hpp"
 #include "gateway/supervisor/request_rules.hpp"
 #include "gateway/supervisor/supervisor.hpp"
+#include "gateway/supervisor/trace_api.hpp"
 #include "rollout/gateway_end.hpp"
 #include "steering/gateway_end.hpp"
 #include "store/gateway_end.hpp"
@@ -26,6 +27,7 @@ class Gateway {
         // file.
         supervisor_(node_, {"/proc/self/exe", kShardCommand}, supervisor_handlers()),
         request_rules_(node_, rules_, supervisor_.shards()),
+        trace_api_(node_),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), directories.state),
         restarts_(node_, supervisor_, tunnels_, program, std::move(legacy)),
         farewell_(node_.loop(), [this](Instant) { say_farewell(); }) {
@@ -84,6 +86,7 @@ class Gateway {
   store::GatewayEnd store_witness_;
   Supervisor supervisor_;
   RequestRules request_rules_;
+  TraceApi trace_api_;
   flows::GatewayEnd tunnels_;
   Restarts restarts_;
   Timer farewell_;

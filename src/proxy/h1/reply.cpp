@@ -27,8 +27,8 @@ Task<> H1Reply::send_interim(const Head& head) {
   co_await flush(kClientPatience);
 }
 
-Stream& H1Reply::begin_tunnel(const Head& head) {
-  mark_begun(head.status);
+Stream& H1Reply::begin_tunnel(Head head) {
+  mark_begun(head);
   is_endless_ = true;
   framing_.kind = Framing::Kind::until_close;
   next_ = Ending::finished;
@@ -75,7 +75,7 @@ Task<Next> H1Reply::flush(Duration patience) {
 }
 
 void H1Reply::settle_connection(Head& head) {
-  mark_begun(head.status);
+  mark_begun(head);
   const bool reusable = request_.leaves_connection_usable();
   // Closing can wait for a request that the client has already sent behind this one.
   const bool should_move = moves_on_ || context_.conditions.draining();

@@ -14,7 +14,7 @@ class H1Reply final : public Reply {
   Task<Next> send_whole(Answer answer) override;
   Task<Next> refuse(Refusal refusal, Ending ending) override;
   Task<> send_interim(const Head& head) override;
-  Stream& begin_tunnel(const Head& head) override;
+  Stream& begin_tunnel(Head head) override;
   void begin(Head head, std::optional<std::uint64_t> length) override;
   Task<Next> send_part(std::string_view part, bool is_last, Duration patience,
                        const std::vector<Field>& trailers) override;

@@ -48,6 +48,7 @@ bool describes_client(const Field& field) {
         return absl::ascii_isalnum(c) ? absl::ascii_tolower(c) : '-';
       }).out);
   return name == "proxy" || name == "x-scheme" || name == "x-original-for" || name == "seawall-not-run" ||
+         name == "seawall-request-id" ||
          std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||
          std::ranges::any_of(kParts, [&](Text part) { return name.find(part) != Text::npos; });
 }

@@ -89,6 +89,7 @@ class Stream {
   [[nodiscard]] bool is_acknowledged() const { return unacknowledged_bytes() == 0; }
   [[nodiscard]] size_t unacknowledged_bytes() const { return transport_->unacknowledged_bytes(); }
   [[nodiscard]] size_t held_bytes() const { return transport_->held_bytes(); }
+  [[nodiscard]] std::uint32_t site() const { return transport_->site(); }
   [[nodiscard]] int socket() const { return transport_->socket(); }
   [[nodiscard]] Duration round_trip() const { return transport_->round_trip(); }
   [[nodiscard]] detour::Pipe* pipe() const { return transport_->pipe(); }

@@ -77,6 +77,8 @@ class Transport : protected Poller::Listener {
   /// The memory that its buffers take now, in both directions.
   [[nodiscard]] virtual size_t held_bytes() const { return 0; }
   [[nodiscard]] virtual Duration round_trip() const = 0;
+  /// The id of the node that carried a client's handshake, or 0.
+  [[nodiscard]] virtual std::uint32_t site() const { return 0; }
   /// -1 unless it is one socket of the kernel for all its life.
   [[nodiscard]] virtual int socket() const { return -1; }
   /// Null for a TCP connection.

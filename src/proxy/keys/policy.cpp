@@ -38,9 +38,9 @@ constexpr auto kVaryingFields = names(
     // Dates
     "Date", "X-Date", "X-Amz-Date", "X-Request-Start",
     // Tracing
-    "traceparent", "tracestate", "baggage", "b3", "Request-Id", "X-Request-Id", "Correlation-Id",
-    "X-Correlation-Id", "X-Amzn-Trace-Id", "X-Cloud-Trace-Context", "sentry-trace", "uber-trace-id",
-    "newrelic", "elastic-apm-traceparent", "X-Stripe-Client-Telemetry",
+    "Seawall-Request-Id", "traceparent", "tracestate", "baggage", "b3", "Request-Id", "X-Request-Id",
+    "Correlation-Id", "X-Correlation-Id", "X-Amzn-Trace-Id", "X-Cloud-Trace-Context", "sentry-trace",
+    "uber-trace-id", "newrelic", "elastic-apm-traceparent", "X-Stripe-Client-Telemetry",
     // Retry counts
     "X-Attempt", "Retry-Count", "X-Retry-Count", "Retry-Attempt", "X-Retry-Attempt",
     "X-Stainless-Retry-Count", "amz-sdk-request", "X-Envoy-Attempt-Count");
@@ -104,6 +104,11 @@ const std::string* KeyPolicy::key_field(const Head& request) const {
   const auto found = std::ranges::find_if(
       key_fields_, [&](const std::string& name) { return request.find(name) != nullptr; });
   return found == key_fields_.end() ? nullptr : &*found;
+}
+
+std::string_view KeyPolicy::key_of(const Head& request) const {
+  const std::string* name = key_field(request);
+  return name == nullptr ? "" : without_quotes(*request.find(*name));
 }
 
 bool KeyPolicy::has_bad_key(const Head& request) const {

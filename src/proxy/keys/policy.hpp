@@ -20,6 +20,8 @@ class KeyPolicy {
   /// For a head as the client sent it. True if its key is empty, repeated, too long or meant for one hop.
   [[nodiscard]] bool has_bad_key(const Head& request) const;
   [[nodiscard]] bool has_key(const Head& request) const { return key_field(request) != nullptr; }
+  /// Without its quotes. Empty if it has none.
+  [[nodiscard]] std::string_view key_of(const Head& request) const;
   /// For a head that has a key, as the application will get it.
   [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest) const;
   /// The first field that holds a credential, or else the certificate's subject. Empty without either.

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "proxy/http/parser.hpp"
+#include "proxy/http/request_id.hpp"
 #include "proxy/keys/redirect.hpp"
 
 namespace seawall::proxy {
@@ -28,6 +29,8 @@ std::optional<std::string> encode_stored(const Answer* answer, const std::option
   if (answer != nullptr && request != nullptr) {
     if (auto onward = onward_of(*request, answer->head)) *stored.mutable_onward() = std::move(*onward);
   }
+  if (const std::string* id = request != nullptr ? request->find(kRequestIdField) : nullptr)
+    stored.set_request_id(*id);
   if (stored.ByteSizeLong() > ledger::kMaxAnswerBytes) stored.clear_message();
   if (stored.message().empty() && !tail) return std::nullopt;
   return stored.SerializeAsString();
@@ -63,6 +66,11 @@ std::string encode_resolution(int status, const std::string& content_type, std::
 std::optional<int> stored_status(const std::string& bytes) {
   const StoredAnswer stored = decode_stored(bytes);
   return stored.answer ? std::optional(stored.answer->head.status) : std::nullopt;
+}
+
+std::string stored_request_id(const std::string& bytes) {
+  wire::StoredAnswer stored;
+  return stored.ParseFromString(bytes) ? stored.request_id() : "";
 }
 
 // A Location that only mends a slash tells a client nothing that it has not sent. The rest of the answer may.

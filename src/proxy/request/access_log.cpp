@@ -16,10 +16,16 @@ namespace seawall::proxy {
 namespace {
 
 constexpr size_t kMostWaitingBytes = size_t{32} << 20;
+/// Enough for any valid key or host.
+constexpr size_t kMostTextBytes = 261;
 
 UniqueFd open_log(const Path& path) {
   return UniqueFd(check_errno(::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0640),
                               "open the access log " + path.string()));
+}
+
+std::string to_ascii(const nlohmann::ordered_json& value) {
+  return value.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -41,6 +47,10 @@ void AccessLog::check(const Path& path) {
   if (::access(path.c_str(), W_OK) != 0 || std::filesystem::is_directory(path)) open_log(path);
 }
 
+std::string AccessLog::spell(std::string_view field, std::string_view text) {
+  return to_ascii(field) + ":" + to_ascii(text);
+}
+
 void AccessLog::open(const Path& path) {
   flush();
   is_on_ = !path.empty();
@@ -59,7 +69,7 @@ void AccessLog::open(const Path& path) {
 void AccessLog::add(const Entry& entry) {
   const auto now = std::chrono::system_clock::now();
   const auto millisecond = now.time_since_epoch() / 1ms % 1000;
-  const nlohmann::ordered_json line = {
+  nlohmann::ordered_json line = {
       {"time",
        fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(now)), millisecond)},
       {"service", entry.service},
@@ -70,7 +80,23 @@ void AccessLog::add(const Entry& entry) {
       {"outcome", entry.outcome},
       {"sent_bytes", entry.sent_bytes},
       {"took_us", entry.took / 1us}};
-  lines_ += line.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
+  const std::string application = entry.application ? entry.application->to_string() : "";
+  for (const auto& [name, text] : {std::pair<const char*, std::string_view>("id", entry.id),
+                                   {"host", entry.host},
+                                   {"key", entry.key},
+                                   {"account", entry.account},
+                                   {"traceparent", entry.traceparent},
+                                   {"site", entry.site},
+                                   {"application", application}}) {
+    if (!text.empty()) line[name] = text.substr(0, kMostTextBytes);
+  }
+  for (const auto& [name, time] : {std::pair("read_us", entry.read),
+                                   {"decided_us", entry.decided},
+                                   {"sent_us", entry.sent},
+                                   {"responded_us", entry.responded}}) {
+    if (time) line[name] = *time / 1us;
+  }
+  lines_ += to_ascii(line);
   lines_ += '\n';
   if (lines_.size() > 65536) flush();
 }

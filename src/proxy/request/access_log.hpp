@@ -1,8 +1,9 @@
-// One JSON line for each request. It holds no body, no field and no query, so no credential or card number.
+// One JSON line for each request. It holds no body, query or credential.
 // A thread of its own opens and writes the file, so that no request waits for a disk or a pipe's reader.
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -23,6 +24,17 @@ class AccessLog {
     std::string_view outcome;  ///< "answered", "replayed", or the name of a refusal or an ending.
     std::uint64_t sent_bytes = 0;
     Duration took{};
+
+    // The rest are left out of the line where they are empty.
+    std::string_view id;
+    std::string_view host;
+    std::string_view key;
+    std::string account;
+    std::string_view traceparent;
+    std::string_view site;
+    std::optional<Endpoint> application;
+    /// From the first byte until: it was read; it had its verdict; it had a connection; its response began.
+    std::optional<Duration> read, decided, sent, responded;
   };
 
   AccessLog();
@@ -31,6 +43,9 @@ class AccessLog {
 
   /// Throws if no log can be written there. One that exists is not opened, since that may block.
   static void check(const Path& path);
+
+  /// As it stands in a line, where no text of a client's can look the same.
+  static std::string spell(std::string_view field, std::string_view text);
 
   /// Opens the file afresh, so that a reload follows a rotation. An empty path turns the log off.
   void open(const Path& path);

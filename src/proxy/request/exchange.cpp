@@ -35,14 +35,38 @@ Exchange::Exchange(Context& context, std::shared_ptr<Service>& service, Fiber& f
 Task<Next> Exchange::run() {
   const Next next = co_await serve();
   if (is_counted_) count();
-  if (context_.access_log.is_on()) {
-    const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut ||
-                                    next == Ending::broken || (next == Ending::stalled && !refusal_));
-    context_.access_log.add({service_->name, sender_.address, request_.head().method, request_.head().target,
-                             reply_.status(), broke_off ? to_string(*next) : outcome_, reply_.sent_bytes(),
-                             Clock::now() - request_.began()});
-  }
+  if (context_.access_log.is_on()) log(next);
   co_return next;
+}
+
+void Exchange::log(Next next) {
+  const bool broke_off = next && (outcome_.empty() || next == Ending::answer_cut || next == Ending::broken ||
+                                  (next == Ending::stalled && !refusal_));
+  const Head& head = request_.head();
+  const std::string* traceparent = head.find("traceparent");
+  const auto time_until = [&](Instant end) {
+    return end == Instant() ? std::nullopt : std::optional(std::max(end - request_.began(), Duration()));
+  };
+  context_.access_log.add(
+      {.service = service_->name,
+       .client = sender_.address,
+       .method = head.method,
+       .target = head.target,
+       .status = reply_.status(),
+       .outcome = broke_off ? to_string(*next) : outcome_,
+       .sent_bytes = reply_.sent_bytes(),
+       .took = Clock::now() - request_.began(),
+       .id = reply_.request_id.text(),
+       .host = authority_of(head),
+       .key = service_->keys.key_of(head),
+       .account = context_.admitter.account_of(service_->keys.credential_of(head, sender_)),
+       .traceparent = traceparent != nullptr ? std::string_view(*traceparent) : "",
+       .site = context_.admitter.name_of_site(request_.stream().site()),
+       .application = application_,
+       .read = time_until(asked_),
+       .decided = time_until(decided_),
+       .sent = time_until(sent_),
+       .responded = time_until(reply_.began())});
 }
 
 Exchange::Phase Exchange::phase() {
@@ -92,6 +116,7 @@ Task<Next> Exchange::obey_verdict() {
     co_await fiber_.wait(Fiber::kNever);
   }
   Verdict& verdict = *ticket_->verdict();
+  if (context_.access_log.is_on()) decided_ = Clock::now();
   if (verdict.move_on) reply_.move_on();
   from_bot_ = verdict.from_bot;
   if (verdict.kind == Verdict::Kind::forward) co_return co_await forward();
@@ -111,8 +136,11 @@ Task<std::optional<Trouble>> Exchange::read_request() {
   if (is_guest()) {
     request_.head().remove("Transfer-Encoding");
     request_.head().fields.push_back({"Via", "1.1 seawall"});
-  } else if (const auto refusal = prepare_request(request_.head(), sender_)) {
-    co_return Trouble{refusal};
+    if (const std::string* id = request_.head().find(kRequestIdField))
+      reply_.request_id = RequestId::parse(*id).value_or(reply_.request_id);
+  } else {
+    if (const auto refusal = prepare_request(request_.head(), sender_)) co_return Trouble{refusal};
+    request_.head().fields.push_back({std::string(kRequestIdField), std::string(reply_.request_id.text())});
   }
   if (const auto trouble = check_host()) co_return trouble;
   co_return co_await request_.read_start_of_body();
@@ -190,6 +218,8 @@ Task<Next> Exchange::forward() {
   if (!lease) co_return co_await ask_again(true);
   if (request_.is_abandoned()) co_return Ending::broken;
   ticket_->mark_sent(lease->application());
+  application_ = lease->application();
+  if (context_.access_log.is_on()) sent_ = Clock::now();
   std::optional<Trouble> trouble;
   bool is_delivered = false;
   {

@@ -56,6 +56,7 @@ class Exchange final : Relay::Policy {
 
   Task<Next> serve();
   void count();
+  void log(Next next);
   Task<std::optional<Trouble>> read_request();
   std::optional<Trouble> check_host();
   Task<std::optional<Trouble>> await_acknowledgement();
@@ -103,7 +104,11 @@ class Exchange final : Relay::Policy {
   bool from_bot_ = false;
   std::optional<Refusal> waited_in_vain_;
 
+  // For the access log.
   std::string_view outcome_;
+  std::optional<Endpoint> application_;
+  Instant decided_;
+  Instant sent_;
 };
 
 }  // namespace seawall::proxy

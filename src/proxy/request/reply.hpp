@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "proxy/http/message.hpp"
+#include "proxy/http/request_id.hpp"
 #include "proxy/io/stream.hpp"
 #include "proxy/outcomes.hpp"
 
@@ -26,7 +27,7 @@ class Reply {
   /// A 1xx answer, if the client can read one. Should it be gone, the next send finds out.
   virtual Task<> send_interim(const Head& head) = 0;
   /// After a 101, parts go out as they are. Returns what the client sends from then on.
-  virtual Stream& begin_tunnel(const Head& head) = 0;
+  virtual Stream& begin_tunnel(Head head) = 0;
   /// For an answer in parts. The head leaves with the first of them.
   virtual void begin(Head head, std::optional<std::uint64_t> length) = 0;
   /// Returns an ending if the client is gone, or has taken nothing for as long as `patience`.
@@ -48,12 +49,15 @@ class Reply {
 
   /// Called while the client takes nothing, so that the other direction flows. Returns whether it moved.
   std::function<bool()> while_blocked;
+  RequestId request_id = RequestId::draw();
 
  protected:
   ~Reply() = default;
 
-  void mark_begun(int status) {
-    status_ = status;
+  /// Call it with each final head, before that is written.
+  void mark_begun(Head& head) {
+    head.set(kRequestIdField, request_id.text());
+    status_ = head.status;
     began_ = Clock::now();
   }
 

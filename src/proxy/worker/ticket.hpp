@@ -137,6 +137,10 @@ class Admitter {
   virtual std::unique_ptr<Ticket> new_ticket() = 0;
   /// For a request further down a pipeline: its key may be claimed before it is asked about.
   virtual std::unique_ptr<Ticket> claim_early(std::string_view service, Keyed keyed) = 0;
+  /// For the access log: a keyed digest, as `top` and request rules know it.
+  [[nodiscard]] virtual std::string account_of(std::string_view /*credential*/) const { return {}; }
+  /// Likewise, for Transport::site().
+  [[nodiscard]] virtual std::string_view name_of_site(std::uint32_t /*site*/) const { return {}; }
 
   DecidedTickets decided;
 
