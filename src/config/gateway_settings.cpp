@@ -127,6 +127,19 @@ ApplicationSettings read_passthrough(TomlTable table) {
   return settings;
 }
 
+void read_http2(TomlTable& table, const Service& service, ApplicationSettings& settings) {
+  table.read("application_http2", settings.application_http2);
+  table.read("http2", settings.http2);
+  if (!settings.http2) return;
+  if (!service.tls)
+    table.require("http2").fail("needs the service's certificate and key, since clients choose it in TLS");
+  if (!settings.application_http2 && !settings.expect_continue && !settings.count_on_ack) {
+    table.require("http2").fail(
+        "needs application_http2, expect_continue or count_on_ack. A connection's requests stay in order, so "
+        "without an early confirmation each would wait for the answer to the one before it");
+  }
+}
+
 ApplicationSettings read_application(TomlTable table, const Service& service, size_t most_gateways) {
   ApplicationSettings settings;
   for (const std::string& key : table.keys()) {
@@ -158,6 +171,7 @@ ApplicationSettings read_application(TomlTable table, const Service& service, si
   settings.keys = read_keys(table, service);
   table.read("expect_continue", settings.expect_continue);
   table.read("count_on_ack", settings.count_on_ack);
+  read_http2(table, service, settings);
   table.read("hiding", settings.hiding);
   for (const auto& value : table.list("hidden_addresses"))
     settings.hidden_addresses.push_back(value.address());

@@ -50,6 +50,8 @@ void add_application_settings(wire::Service& out, const config::ApplicationSetti
   out.set_health_host(settings.health_host);
   out.set_expect_continue(settings.expect_continue);
   out.set_count_on_ack(settings.count_on_ack);
+  out.set_http2(settings.http2);
+  out.set_application_http2(settings.application_http2);
   out.set_hiding_off(!settings.hiding);
   for (const IpAddress& address : settings.hidden_addresses) out.add_hidden_addresses(address.to_string());
   for (const Prefix& prefix : settings.shown_addresses) out.add_shown_prefixes(prefix.to_string());

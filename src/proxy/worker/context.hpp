@@ -34,6 +34,8 @@ struct Service {
   const VirtualHosts* virtual_hosts = nullptr;  ///< Null if every name at its endpoint is its own.
   std::optional<wire::Passthrough> passthrough;
   bool counts_on_ack = false;
+  bool offers_http2 = false;       ///< To clients.
+  bool application_http2 = false;  ///< So a gRPC call can stream both ways.
 
   [[nodiscard]] bool is_at(const Endpoint& one) const { return std::ranges::count(endpoints, one) > 0; }
   /// Where that client has reached it.

@@ -134,7 +134,7 @@ std::shared_ptr<Service> Server::make_service(const wire::Service& declared, siz
            declared.expect_continue()),
       KeyPolicy(declared.keys()), nullptr,
       declared.has_passthrough() ? std::optional(declared.passthrough()) : std::nullopt,
-      declared.count_on_ack());
+      declared.count_on_ack(), declared.http2(), declared.application_http2());
   service->pool.request_trial = [this, name = declared.name()](const Endpoint& application) {
     wire::BodyTrial wanted;
     wanted.set_service(name);
