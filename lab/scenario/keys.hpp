@@ -76,6 +76,7 @@ void visit_keys(Clients& clients, auto& key) {
   key("timeout_s", clients.timeout_s, kSpan);
   key("keyed_share", clients.keyed_share, kShare);
   key("borrowing_share", clients.borrowing_share, kShare);
+  key("accounts", clients.accounts, {0, 1e7});
   key("retries", clients.retries, {0, 100});
   key("tls", clients.tls);
 }
@@ -113,6 +114,7 @@ void visit_keys(Attack& attack, auto& key) {
   key("connections_per_s", attack.connections_per_s, kRate);
   key("bot_addresses", attack.bot_addresses, {1, kConnections.max});
   key("bot_behaviour", attack.bot_behaviour);
+  key("bot_disguise", attack.bot_disguise);
 }
 
 void visit_keys(Event& event, auto& key) {

@@ -32,6 +32,9 @@ std::string_view to_string(Vector vector) {
 std::string_view to_string(BotBehaviour behaviour) {
   return word_for(behaviour);
 }
+std::string_view to_string(BotDisguise disguise) {
+  return word_for(disguise);
+}
 std::string_view to_string(NodeKind kind) {
   return word_for(kind);
 }

@@ -88,6 +88,7 @@ struct Clients {
   double keyed_share = 1;
   double borrowing_share = 0.001;
   int retries = 2;
+  int accounts = 0;  ///< Not scaled. Without any, all clients have the same software and route.
   bool tls = true;
 };
 
@@ -121,7 +122,8 @@ enum class Vector : std::uint8_t {
 };
 constexpr size_t kVectorCount = 11;
 
-enum class BotBehaviour : std::uint8_t { idle, slow, requests, one_shot, sleeper, handshakes, hoard };
+enum class BotBehaviour : std::uint8_t { idle, slow, requests, one_shot, sleeper, handshakes, hoard, paced };
+enum class BotDisguise : std::uint8_t { copy, script, borrowed, random };
 
 struct Pulse {
   double on_s = 0;
@@ -148,6 +150,7 @@ struct Attack {
   double connections_per_s = 0;
   std::int64_t bot_addresses = 200'000;
   BotBehaviour bot_behaviour = BotBehaviour::idle;
+  BotDisguise bot_disguise = BotDisguise::copy;
 
   [[nodiscard]] double share(Vector vector) const { return vectors[static_cast<size_t>(vector)]; }
   /// The part of its full rate, from 0 to 1, that it sends at this time. Each pulse ramps up afresh.
@@ -243,6 +246,7 @@ std::string to_toml(const Scenario& scenario);
 std::string_view to_string(Region region);
 std::string_view to_string(Vector vector);
 std::string_view to_string(BotBehaviour behaviour);
+std::string_view to_string(BotDisguise disguise);
 std::string_view to_string(NodeKind kind);
 std::string_view to_string(Action action);
 std::string_view to_string(Disk disk);

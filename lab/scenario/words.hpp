@@ -18,7 +18,9 @@ inline const std::vector<std::string_view> kWords<Vector>{
     "syn", "ack", "udp", "reflection", "rst", "fin", "synack", "icmp", "fragment", "gre", "malformed"};
 template <>
 inline const std::vector<std::string_view> kWords<BotBehaviour>{
-    "idle", "slow", "requests", "one-shot", "sleeper", "handshakes", "hoard"};
+    "idle", "slow", "requests", "one-shot", "sleeper", "handshakes", "hoard", "paced"};
+template <>
+inline const std::vector<std::string_view> kWords<BotDisguise>{"copy", "script", "borrowed", "random"};
 template <>
 inline const std::vector<std::string_view> kWords<NodeKind>{"site", "origin", "gateway", "controller",
                                                             "machine"};

@@ -1,5 +1,7 @@
 #include "lab/traffic/bots.hpp"
 
+#include "lab/traffic/draws.hpp"
+
 namespace seawall::lab::traffic {
 
 using scenario::BotBehaviour;
@@ -8,6 +10,7 @@ Bots::Bots(const scenario::Attack& attack, const scenario::Clients& clients, dou
            std::vector<SourceHost> hosts, size_t max_connections, Random random, Dialer& dialer,
            history::Recorder& recorder)
     : attack_(attack),
+      clients_(clients),
       client_gap_s_(static_cast<double>(clients.connections) / std::max(clients.rps, 1.0)),
       connections_per_s_(connections_per_s),
       hosts_(std::move(hosts)),
@@ -21,7 +24,10 @@ Bots::~Bots() {
 }
 
 void Bots::tick(double now_s) {
-  if (now_s >= attack_.end_s) return bots_.clear();
+  if (now_s >= attack_.end_s) {
+    resting_.clear();
+    return bots_.clear();
+  }
   const double intensity = attack_.intensity(now_s);
   sending_ = intensity > 0;
   owed_ += intensity * connections_per_s_ * (now_s - std::exchange(now_s_, now_s));
@@ -32,19 +38,29 @@ void Bots::tick(double now_s) {
 }
 
 void Bots::open(double now_s) {
-  if (bots_.size() >= max_connections_) bots_.pop_front();
-  const SourceHost& host = hosts_[random_.below(hosts_.size())];
-  const auto bot = bots_.insert(bots_.end(), Bot{.address = host.address, .next_s = now_s});
+  const size_t index = random_.below(hosts_.size());
+  if (const auto resting = resting_.extract(index)) return ask(*resting.mapped());
+  if (bots_.size() >= max_connections_) close(bots_.begin());
+  const SourceHost& host = hosts_[index];
+  const auto bot = bots_.insert(
+      bots_.end(),
+      Bot{.host = index, .persona = Persona::of_bot(attack_, clients_, host, random_), .next_s = now_s});
   HttpConnection::Handlers handlers{.on_open = [this, bot] { on_open(bot); },
                                     .on_response = [this, bot](const Response&) { on_response(bot); },
-                                    .on_end = [this, bot](history::Ending) { bots_.erase(bot); }};
+                                    .on_end = [this, bot](history::Ending) { close(bot); }};
   // Half of the idle ones stop after TCP's handshake, and half after that of TLS.
   const bool shallow = attack_.bot_behaviour == BotBehaviour::idle && random_.chance(0.5);
   bot->http = std::make_unique<HttpConnection>(
       dialer_, host, std::move(handlers),
-      shallow ? HttpConnection::Depth::tcp_only : HttpConnection::Depth::full);
+      shallow ? HttpConnection::Depth::tcp_only : HttpConnection::Depth::full, bot->persona.hello);
   activity_.at = Clock::now();
   if (activity_.connections++ == 0) activity_.first = activity_.at;
+}
+
+void Bots::close(std::list<Bot>::iterator bot) {
+  if (const auto resting = resting_.find(bot->host); resting != resting_.end() && resting->second == bot)
+    resting_.erase(resting);
+  bots_.erase(bot);
 }
 
 void Bots::on_open(std::list<Bot>::iterator bot) {
@@ -59,6 +75,7 @@ void Bots::on_open(std::list<Bot>::iterator bot) {
     case BotBehaviour::one_shot:
     case BotBehaviour::sleeper:
     case BotBehaviour::hoard:
+    case BotBehaviour::paced:
       ask(*bot);
       break;
   }
@@ -71,7 +88,8 @@ void Bots::on_response(std::list<Bot>::iterator bot) {
   bot->awaits_answer = false;
   if (floods && sending_) {
     ask(*bot);
-  } else if (floods || behaviour == BotBehaviour::one_shot) {
+  } else if (floods || behaviour == BotBehaviour::one_shot ||
+             (behaviour == BotBehaviour::paced && !resting_.emplace(bot->host, bot).second)) {
     bots_.erase(bot);
   } else if (behaviour == BotBehaviour::sleeper) {
     bot->next_s = now_s_ + std::max(1.0, random_.exponential(client_gap_s_));
@@ -81,7 +99,10 @@ void Bots::on_response(std::list<Bot>::iterator bot) {
 PaymentRequest Bots::next_request(const Bot& bot) {
   constexpr size_t kRequestBytes = 400;
   ++activity_.requests;
-  return {kBotRequests + (random_() >> 12), bot.address, random_.chance(0.5) || is_asleep(), kRequestBytes};
+  const std::uint64_t id = kBotRequests + (random_() >> 12);
+  if (clients_.accounts == 0) return {id, bot.persona, random_.chance(0.5) || is_asleep(), kRequestBytes};
+  return {id, bot.persona, random_.chance(clients_.keyed_share),
+          static_cast<size_t>(draw(clients_.request_bytes, random_))};
 }
 
 void Bots::ask(Bot& bot) {

@@ -2,6 +2,8 @@
 // apart.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 
 #include "base/random.hpp"
@@ -24,13 +26,15 @@ class Bots {
  private:
   struct Bot {
     std::unique_ptr<HttpConnection> http;
-    IpAddress address;
+    size_t host = 0;
+    Persona persona;
     std::string unsent;
     double next_s = 0;  ///< When a slow one sends its next byte, or a sleeper its next request.
     bool awaits_answer = false;
   };
 
   void open(double now_s);
+  void close(std::list<Bot>::iterator bot);
   void on_open(std::list<Bot>::iterator bot);
   void on_response(std::list<Bot>::iterator bot);
   PaymentRequest next_request(const Bot& bot);
@@ -40,6 +44,7 @@ class Bots {
   [[nodiscard]] bool is_asleep() const;
 
   scenario::Attack attack_;
+  scenario::Clients clients_;
   double client_gap_s_;  // the mean time between requests on a clean connection
   double connections_per_s_;
   std::vector<SourceHost> hosts_;
@@ -47,7 +52,8 @@ class Bots {
   Random random_;
   Dialer& dialer_;
   history::Recorder& recorder_;
-  std::list<Bot> bots_;  // the oldest first
+  std::list<Bot> bots_;                                            // the oldest first
+  absl::flat_hash_map<size_t, std::list<Bot>::iterator> resting_;  // paced ones, by host
   history::BotActivity activity_;
   double owed_ = 0;
   double now_s_ = 0;

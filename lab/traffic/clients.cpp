@@ -70,7 +70,7 @@ void Clients::send(const Order& order) {
   for (std::uint64_t id = order.first_request; id < order.first_request + order.requests; ++id) {
     Random random(Random(seed_)() + id, "payment");
     const bool keyed = random.chance(settings_.keyed_share) || order.purpose == Purpose::opening;
-    const PaymentRequest request{id, order.host.address, keyed,
+    const PaymentRequest request{id, Persona::of_client(settings_, order.host, order.slot), keyed,
                                  static_cast<size_t>(draw(settings_.request_bytes, random))};
     enqueue(session, begin(order, request, random));
   }
@@ -93,10 +93,12 @@ Clients::PaymentPtr Clients::begin(const Order& order, const PaymentRequest& req
 void Clients::lend(Payment& payment) {
   const std::optional<SourceHost> stranger = std::exchange(last_answered_, payment.order.host);
   const PaymentRequest& original = payment.request;
-  if (!stranger || stranger->address == original.account || !payment.random.chance(settings_.borrowing_share))
+  if (!stranger || stranger->address == payment.order.host.address ||
+      !payment.random.chance(settings_.borrowing_share))
     return;
-  const PaymentRequest copy{kBorrowedRequests + original.id, stranger->address, true, original.bytes,
-                            original.id};
+  Persona persona = original.persona;
+  persona.credential = Persona::of_client({}, *stranger, 0).credential;  // never a key that others share
+  const PaymentRequest copy{kBorrowedRequests + original.id, persona, true, original.bytes, original.id};
   retry(begin({.due = Clock::now(), .host = *stranger, .purpose = Purpose::borrowed}, copy, payment.random));
 }
 
@@ -145,7 +147,8 @@ Clients::Session& Clients::open(size_t slot, const SourceHost& host) {
       HttpConnection::Handlers{
           .on_open = [this, &session] { write_waiting(session); },
           .on_response = [this, &session](const Response& response) { on_response(session, response); },
-          .on_end = [this, &session](Ending ending) { close(session, ending); }});
+          .on_end = [this, &session](Ending ending) { close(session, ending); }},
+      HttpConnection::Depth::full, Persona::of_client(settings_, host, slot).hello);
   ++board_.connections;
   return session;
 }

@@ -52,9 +52,9 @@ Dialer::Dialer(Poller& poller, Destination destination)
 
 class HttpConnection::State final : public Poller::Watcher, public std::enable_shared_from_this<State> {
  public:
-  State(Dialer& dialer, UniqueFd socket, Handlers handlers, Depth depth)
+  State(Dialer& dialer, UniqueFd socket, Handlers handlers, Depth depth, std::uint64_t hello)
       : poller_(dialer.poller_), socket_(std::move(socket)), handlers_(std::move(handlers)) {
-    if (dialer.tls_ && depth == Depth::full) tls_.emplace(*dialer.tls_, unsent_);
+    if (dialer.tls_ && depth == Depth::full) tls_.emplace(*dialer.tls_, unsent_, hello);
     record_.dialled = Clock::now();
     error_ = connect_to(socket_.get(), dialer.destination_.service);
     record_.client = local_endpoint(socket_.get());
@@ -207,7 +207,8 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
   history::Connection record_;
 };
 
-HttpConnection::HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth)
+HttpConnection::HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth,
+                               std::uint64_t hello)
     : destination_(dialer.destination_) {
   UniqueFd socket = stream_socket_from(host.timestamps ? dialer.with_timestamps_ : dialer.without_timestamps_,
                                        host.address);
@@ -215,7 +216,7 @@ HttpConnection::HttpConnection(Dialer& dialer, const SourceHost& host, Handlers 
     check_errno(setsockopt(socket.get(), SOL_SOCKET, SO_MARK, &kSmallMtuMark, sizeof kSmallMtuMark),
                 "mark a socket");
   }
-  state_ = std::make_shared<State>(dialer, std::move(socket), std::move(handlers), depth);
+  state_ = std::make_shared<State>(dialer, std::move(socket), std::move(handlers), depth, hello);
 }
 
 HttpConnection::~HttpConnection() {

@@ -71,7 +71,9 @@ class HttpConnection {
   };
   enum class Depth { tcp_only, full };
 
-  HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth = Depth::full);
+  /// `hello` is as in tls::Client.
+  HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth = Depth::full,
+                 std::uint64_t hello = 0);
   HttpConnection(const HttpConnection&) = delete;
   HttpConnection& operator=(const HttpConnection&) = delete;
   ~HttpConnection();

@@ -9,8 +9,6 @@
 namespace seawall::lab::traffic {
 namespace {
 
-constexpr std::string_view kTarget = "/v1/payments";
-
 std::uint64_t content_of(const PaymentRequest& request) {
   return request.lender != 0 ? request.lender : request.id;
 }
@@ -25,6 +23,7 @@ std::string body_of(const PaymentRequest& request) {
 std::string_view credentials_of(const PaymentRequest& request) {
   constexpr std::array<std::string_view, 3> kForms{
       "Authorization: Bearer ", "Signature: sig1=", "Authorization: Bearer platform\r\nPayment-Account: "};
+  if (request.persona.software != nullptr) return kForms[0];
   return kForms[Random(content_of(request), "credentials").below(kForms.size())];
 }
 
@@ -49,16 +48,18 @@ std::string PaymentRequest::text(std::string_view server_name, history::Sender s
   fmt::memory_buffer head;
   fmt::format_to(
       fmt::appender(head),
-      FMT_COMPILE("POST {} HTTP/1.1\r\nHost: {}\r\n{}{:016x}\r\n{}{}: 00-{:08x}{:08x}{:016x}-{:016x}-01\r\n"
-                  "Accept-Encoding: gzip\r\nContent-Type: application/x-www-form-urlencoded\r\n"
-                  "Content-Length: {}\r\n\r\n"),
-      kTarget, server_name, credentials_of(*this), Random(account.v4(), "token")(), key, kTraceField,
+      FMT_COMPILE(
+          "POST {} HTTP/1.1\r\nHost: {}\r\n{}{}{:016x}\r\n{}{}{}: 00-{:08x}{:08x}{:016x}-{:016x}-01\r\n"
+          "Accept-Encoding: gzip\r\nContent-Type: application/x-www-form-urlencoded\r\n"
+          "Content-Length: {}\r\n\r\n"),
+      persona.target(content_of(*this)), server_name, persona.first_headers(), credentials_of(*this),
+      persona.credential, persona.software != nullptr ? persona.software->after : "", key, kTraceField,
       static_cast<int>(sender), machine, id, attempt + 1, body.size());
   return absl::StrCat(absl::string_view(head.data(), head.size()), body);
 }
 
 std::uint64_t PaymentRequest::hash() const {
-  return request_hash("POST", kTarget, body_of(*this));
+  return request_hash("POST", persona.target(content_of(*this)), body_of(*this));
 }
 
 std::uint64_t request_hash(std::string_view method, std::string_view target, std::string_view body) {

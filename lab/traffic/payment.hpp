@@ -6,8 +6,8 @@
 #include <string>
 #include <string_view>
 
-#include "base/address.hpp"
 #include "lab/history/records.hpp"
+#include "lab/traffic/persona.hpp"
 
 namespace seawall::lab::traffic {
 
@@ -37,7 +37,7 @@ struct Trace {
 
 struct PaymentRequest {
   std::uint64_t id = 0;
-  IpAddress account;  ///< Whose credentials it bears.
+  Persona persona;
   bool keyed = false;
   size_t bytes = 0;          ///< With the head.
   std::uint64_t lender = 0;  ///< If not 0, it has that request's key and body.

@@ -67,7 +67,17 @@ void plan_bots(const scenario::Scenario& scenario, double scale, const Populatio
   const size_t workers = std::ceil(std::min(connections / kBotsPerWorker, kMostBotWorkers));
   if (workers == 0) return;
   for (BotPlan& bots : plan.bots) bots.connections_per_s /= workers;
-  plans.insert(plans.end(), workers, plan);
+  for (size_t worker = 0; worker < workers; ++worker) {
+    for (BotPlan& bots : plans.emplace_back(plan).bots) {
+      // A paced bot uses its connection again, so only one worker may have its address.
+      if (scenario.attacks[bots.attack].bot_behaviour != scenario::BotBehaviour::paced ||
+          bots.hosts.size() < workers)
+        continue;
+      std::vector<SourceHost> own;
+      for (size_t host = worker; host < bots.hosts.size(); host += workers) own.push_back(bots.hosts[host]);
+      bots.hosts = std::move(own);
+    }
+  }
 }
 
 }  // namespace

@@ -276,6 +276,35 @@ TEST(Bots, BusyOnesSendRequestsAsFastAsTheyAreAnswered) {
   EXPECT_EQ(attack.bench.judge().flood.bot_share_of_origin, 1);
 }
 
+TEST(Bots, PacedOnesUseTheirConnectionsAgain) {
+  BotsOnBench attack("paced");
+  const auto& bots = attack.bench.population.bots(0);
+  attack.bots.emplace(attack.bench.scenario.attacks[0], attack.bench.scenario.clients, 1,
+                      std::vector{bots[0]}, 100, Random(1), *attack.bench.dialer, attack.bench.recorder);
+  double now_s = 0;
+  attack.bench.run_until([&] {
+    attack.bots->tick(now_s += 0.01);
+    return attack.bench.gateway->requests().size() >= 6;
+  });
+  EXPECT_LT(attack.answered.size(), attack.bench.gateway->requests().size());
+}
+
+TEST(Personas, OfCopyingBotsAreDrawnLikeThoseOfClients) {
+  const scenario::Clients clients{.accounts = 50};
+  std::map<std::string, std::array<double, 2>> counts;
+  Random random(1);
+  for (std::uint32_t number = 0; number < 20'000; ++number) {
+    const traffic::SourceHost host{IpAddress::from_v4(number)};
+    const std::array personas{traffic::Persona::of_client(clients, host, number),
+                              traffic::Persona::of_bot({}, clients, host, random)};
+    for (size_t side = 0; side < personas.size(); ++side)
+      ++counts[fmt::format("{} {}", personas[side].hello, personas[side].first_headers())][side];
+  }
+  EXPECT_EQ(counts.size(), 11);
+  for (const auto& [software, count] : counts)
+    EXPECT_NEAR(count[0], count[1], 6 * std::sqrt(count[0])) << software;
+}
+
 TEST(Bots, OneShotOnesCloseAfterOneRequestAndHoardersStay) {
   for (const std::string behaviour : {"one-shot", "hoard"}) {
     BotsOnBench attack(behaviour);

@@ -35,6 +35,8 @@ enum class Extension : std::uint8_t {
 
 constexpr std::string_view kLegacyVersion = "\3\3";
 constexpr std::string_view kX25519 = "\0\x1d"sv;
+constexpr size_t kFirstOlderSuite = 0xc023;
+constexpr size_t kOlderSuites = 16;
 constexpr size_t kRandomBytes = 32;
 constexpr size_t kMessageHeaderBytes = 4;
 constexpr size_t kMostRecordBytes = 16384 + 256;
@@ -59,13 +61,12 @@ Context::Context(const std::string& ca_file, const std::string& server_name) : t
   suites_.emplace_back(0x1302, "aes-256-gcm", "SHA384");
   suites_.emplace_back(0x1303, "chacha20-poly1305", "SHA256");
   suites_.emplace_back(0x1301, "aes-128-gcm", "SHA256");
-  std::string codes;
-  for (const Suite& suite : suites_) codes += number(suite.code(), 2);
+  for (const Suite& suite : suites_) suite_codes_ += number(suite.code(), 2);
 
   fill_secret(private_key_);
   std::array<std::uint8_t, crypto_scalarmult_BYTES> share{};
   crypto_scalarmult_base(share.data(), private_key_.data());
-  hello_end_ = prefixed(codes, 2) + prefixed("\0"sv, 1) +
+  hello_end_ = prefixed("\0"sv, 1) +
                prefixed(extension(Extension::server_name, prefixed('\0' + prefixed(server_name, 2), 2)) +
                             extension(Extension::supported_groups, prefixed(kX25519, 2)) +
                             extension(Extension::signature_algorithms, prefixed(kSignatureSchemes, 2)) +
@@ -86,16 +87,20 @@ struct Client::Handshake {
   EVP_PKEY* server_key = nullptr;
 };
 
-Client::Client(Context& context, std::string& out)
+Client::Client(Context& context, std::string& out, std::uint64_t variant)
     : context_(context), handshake_(std::make_unique<Handshake>()) {
   const auto random_bytes = [&] {
     std::string bytes;
     while (bytes.size() < kRandomBytes) bytes += number(context.random_(), 8);
     return bytes;
   };
-  handshake_->transcript =
-      message(Message::client_hello, std::string(kLegacyVersion) + random_bytes() +
-                                         prefixed(random_bytes(), 1) + context.hello_end_);
+  std::string codes = context.suite_codes_;
+  for (size_t bit = 0; bit < kOlderSuites; ++bit) {
+    if ((variant >> bit & 1) != 0) codes += number(kFirstOlderSuite + bit, 2);
+  }
+  handshake_->transcript = message(Message::client_hello, std::string(kLegacyVersion) + random_bytes() +
+                                                              prefixed(random_bytes(), 1) +
+                                                              prefixed(codes, 2) + context.hello_end_);
   out += plain_record(Content::handshake, handshake_->transcript);
 }
 

@@ -22,14 +22,16 @@ class Context {
   Trust trust_;
   std::vector<Suite> suites_;
   std::array<std::uint8_t, 32> private_key_{};
-  std::string hello_end_;  // all that follows the session's id
+  std::string suite_codes_;
+  std::string hello_end_;  // all that follows the suites
   Random random_{secret_number()};
 };
 
 class Client {
  public:
-  /// Each method appends what is to be sent to `out`.
-  Client(Context& context, std::string& out);
+  /// Each method appends what is to be sent to `out`. Each low bit of `variant` adds a suite of TLS 1.2 to
+  /// the hello, and so gives it another fingerprint.
+  Client(Context& context, std::string& out, std::uint64_t variant = 0);
   ~Client();
 
   /// Appends the server's data to `data`. Throws Error if the handshake or a record fails, or on an alert.
