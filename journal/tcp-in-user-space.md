@@ -97,4 +97,4 @@ Every FIN made a socket only to close it: some twenty system calls, and in the p
 | Send one FIN and forget the connection | A client that has only half-closed would lose a last answer that was dropped |
 | Send one FIN, and make the socket only if no acknowledgement or reset comes within a timeout | Chosen. Every hard case stays the kernel's |
 
-`TCP_REPAIR` makes only established sockets. So one is restored from before the client's FIN, and then shown that FIN. A close that the gateway begins still makes a socket.
+`TCP_REPAIR` makes only established sockets. So one is restored from before the client's FIN, and then shown that FIN. At first a close that the gateway began still made a socket. That was [what made shedding dear](shedding-cheaply.md), and it no longer does.

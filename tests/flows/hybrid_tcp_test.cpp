@@ -185,6 +185,60 @@ TEST_F(HybridTcps, NeedNoSocketToCloseAfterTheClient) {
   EXPECT_EQ(gateways[0]->logic.connections().lingering_count(), 0);
 }
 
+TEST_F(HybridTcps, NeedNoSocketToCloseBeforeTheClient) {
+  for (const bool is_kept : {false, true}) {
+    Call made = call();
+    ASSERT_TRUE(arrives(made.server.socket, made.client, "last words"));
+    is_kept ? made.server.socket.shutdown() : made.server.socket.close();
+    ASSERT_TRUE(ends(made.client));
+    const std::uint32_t past_fin = end_of(segment_of(to_clients.back()));
+    ASSERT_TRUE(eventually([&] { return segment_of(from_clients.back()).acknowledgement == past_fin; }));
+    advance(10s);
+    if (is_kept) ASSERT_TRUE(arrives(made.client, made.server.socket, "still heard"));
+    to_clients.clear();
+    ::shutdown(made.client.get(), SHUT_WR);
+    if (is_kept) ASSERT_TRUE(ends(made.server.socket));
+    made.server.socket.close();
+    settle();
+    ASSERT_FALSE(to_clients.empty());
+    EXPECT_EQ(segment_of(to_clients.back()).acknowledgement, end_of(segment_of(from_clients.back())));
+    advance(40s);
+    for (const Bytes& ip : to_clients) EXPECT_EQ(segment_of(ip).flags, packet::kAck);
+    EXPECT_EQ(tcp().handovers(), 0);
+    EXPECT_EQ(gateways[0]->logic.connections().lingering_count(), 0);
+  }
+}
+
+TEST_F(HybridTcps, RepairALostFinBeforeTheClientsClose) {
+  for (const bool is_kept : {false, true}) {
+    Call made = call();
+    delivers = [](ByteView) { return false; };
+    is_kept ? made.server.socket.shutdown() : made.server.socket.close();
+    settle();
+    delivers = [](ByteView) { return true; };
+    EXPECT_TRUE(ends(made.client));
+  }
+}
+
+TEST_F(HybridTcps, TakeALongUploadAfterTheirOwnFin) {
+  Call made = call();
+  made.server.socket.shutdown();
+  ASSERT_TRUE(ends(made.client));
+  EXPECT_TRUE(arrives(made.client, made.server.socket, std::string(200'000, 'q')));
+  EXPECT_EQ(tcp().handovers(), 1);
+  ::shutdown(made.client.get(), SHUT_WR);
+  EXPECT_TRUE(ends(made.server.socket));
+}
+
+TEST_F(HybridTcps, ResetAClientThatSpeaksAfterTheirClose) {
+  Call made = call();
+  made.server.socket.close();
+  ASSERT_TRUE(ends(made.client));
+  say(made.client, "anyone?");
+  settle();
+  EXPECT_NE(segment_of(to_clients.back()).flags & packet::kRst, 0);
+}
+
 TEST_F(HybridTcps, RepairALostAnswerAndFinAfterTheClientsClose) {
   for (const bool is_kept : {false, true}) {
     Call made = call();

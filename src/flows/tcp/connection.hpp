@@ -39,7 +39,7 @@ class TcpConnection {
   void consume(size_t count);
   /// Outside any socket.
   [[nodiscard]] size_t held_bytes() const {
-    return unread_.size() + (is_in_kernel() ? 0 : unacknowledged_bytes());
+    return unread_.size() + (is_in_kernel() ? 0 : fast_.unacknowledged().size());
   }
   /// Resets it now, and drops what is unread. A user that has the socket resets that too.
   void abort();
@@ -60,7 +60,10 @@ class TcpConnection {
   [[nodiscard]] bool resets_on_close() const { return resets_on_close_; }
   [[nodiscard]] bool was_reset() const { return stack_ == nullptr; }
   [[nodiscard]] bool is_acknowledged() const { return fast_.unacknowledged().empty(); }
-  [[nodiscard]] size_t unacknowledged_bytes() const { return fast_.unacknowledged().size(); }
+  /// As in the kernel, a FIN counts as one.
+  [[nodiscard]] size_t unacknowledged_bytes() const {
+    return fast_.unacknowledged().size() + (fast_.fin_is_unacknowledged() ? 1 : 0);
+  }
   [[nodiscard]] Duration round_trip() const { return fast_.round_trip(); }
 
  private:

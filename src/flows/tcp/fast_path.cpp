@@ -16,6 +16,8 @@ constexpr Duration kLeastMargin = 200ms;
 constexpr Duration kSilenceOfABlackHole = 1s;
 constexpr Duration kSilenceOfANarrowOne = 3s;
 constexpr Duration kHopelessSilence = 60s;
+/// As Linux's FIN_WAIT2 and TIME_WAIT.
+constexpr Duration kLinger = 60s;
 
 std::uint32_t even_milliseconds(Instant now) {
   return static_cast<std::uint32_t>(now.time_since_epoch() / 1ms) & ~1U;
@@ -49,7 +51,7 @@ TcpState FastPath::state(Instant now) const {
 
 bool FastPath::is_plain(const packet::TcpPacket& segment) const {
   return (segment.flags & ~(packet::kPsh | packet::kFin)) == packet::kAck &&
-         !is_after(segment.acknowledgement, sent()) &&
+         !is_after(segment.acknowledgement, sent_with_fin()) &&
          !is_after(segment.sequence, state_.received + kWindow) &&
          !(client_has_finished_ && is_after(end_of(segment), state_.received));
 }
@@ -72,7 +74,9 @@ bool FastPath::needs_kernel(const packet::TcpPacket& segment) const {
 
 ByteView FastPath::receive(const packet::TcpPacket& segment, Instant now, Output output) {
   if ((segment.flags & packet::kRst) != 0) {  // RFC 5961, 3.2
-    is_reset_ = is_ended_by(segment);
+    // Some systems do not count their own FIN.
+    is_reset_ =
+        is_between(segment.sequence, state_.received - (client_has_finished_ ? 1 : 0), state_.received);
     if (!is_reset_ && is_between(segment.sequence, state_.received - owed_bytes_, state_.received + kWindow))
       emit(0, 0, now, output);
     return {};
@@ -107,11 +111,14 @@ ByteView FastPath::receive(const packet::TcpPacket& segment, Instant now, Output
 
 void FastPath::note_acknowledgement(const packet::TcpPacket& segment, Instant now) {
   if ((segment.flags & packet::kAck) == 0 ||
-      !is_between(segment.acknowledgement, state_.acknowledged, sent()))
+      !is_between(segment.acknowledgement, state_.acknowledged, sent_with_fin()))
     return;
-  const std::uint32_t count = segment.acknowledgement - state_.acknowledged;
+  // The state stays as it was before our FIN, with room for the kernel to send that again.
+  const std::uint32_t fin = segment.acknowledgement == sent() + 1 ? 1 : 0;
+  if (fin > 0) fin_ = Fin::acknowledged;
+  const std::uint32_t count = segment.acknowledgement - fin - state_.acknowledged;
   if (count > 0 || !is_after(state_.received, segment.sequence))
-    state_.client_window = std::uint32_t{segment.window} << state_.client_scale;
+    state_.client_window = (std::uint32_t{segment.window} << state_.client_scale) + fin;
   if (count == 0) return;
   // RFC 6298, 3 and 5: only an echo tells which try was answered, and backoff lasts until there is a sample.
   const auto& stamps = segment.options.timestamps;
@@ -120,7 +127,7 @@ void FastPath::note_acknowledgement(const packet::TcpPacket& segment, Instant no
   } else if (stamps && state_.timestamp) {
     note_round_trip((timestamp(now) - stamps->echo) * 1ms);
   }
-  state_.acknowledged = segment.acknowledgement;
+  state_.acknowledged += count;
   unacknowledged_.erase(unacknowledged_.begin(), unacknowledged_.begin() + count);
   if (unacknowledged_.empty()) unacknowledged_ = Bytes();  // an idle one holds no buffer
   timer_started_ = now;
@@ -142,6 +149,7 @@ size_t FastPath::segment_bytes() const {
 }
 
 size_t FastPath::room() const {
+  if (has_finished()) return 0;
   const size_t window = std::min<size_t>(kInitialWindowSegments * segment_bytes(), state_.client_window);
   return window - std::min(window, unacknowledged_.size());
 }
@@ -160,20 +168,18 @@ void FastPath::send(ByteView bytes, Instant now, Output output) {
 }
 
 bool FastPath::finish(Instant now, Output output) {
-  if (has_finished_ || !client_has_finished_ || room() == 0) return has_finished_;
+  if (room() == 0) return has_finished();
   if (unacknowledged_.empty()) timer_started_ = now;
   emit(0, 0, now, [output](packet::TcpPacket last) {
     last.flags |= packet::kFin;
     output(last);
   });
-  return has_finished_ = true;
+  fin_ = Fin::sent;
+  return true;
 }
 
-bool FastPath::is_ended_by(const packet::TcpPacket& segment) const {
-  if ((segment.flags & packet::kRst) == 0)
-    return has_finished_ && (segment.flags & packet::kAck) != 0 && segment.acknowledgement == sent() + 1;
-  // Some systems do not count their own FIN.
-  return is_between(segment.sequence, state_.received - (client_has_finished_ ? 1 : 0), state_.received);
+bool FastPath::has_lingered(Instant now) const {
+  return fin_ == Fin::acknowledged && now - timer_started_ >= kLinger;
 }
 
 void FastPath::acknowledge(Instant now, Output output) {
@@ -231,7 +237,7 @@ packet::TcpPacket FastPath::header(std::uint8_t flags) const {
   return {.ip = {.source = state_.flow.service, .destination = state_.flow.client},
           .source_port = state_.flow.service_port,
           .destination_port = state_.flow.client_port,
-          .sequence = sent() + (has_finished_ ? 1 : 0),
+          .sequence = sent_with_fin(),
           .acknowledgement = state_.received,
           .flags = flags,
           .window = static_cast<std::uint16_t>(((kWindow - 1) >> state_.our_scale) + 1)};

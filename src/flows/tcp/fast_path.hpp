@@ -1,6 +1,6 @@
 // TCP for a connection on which little goes wrong: segments come in order, and what is sent fits an initial
-// window. It repairs a loss only by its timer, and closes only after its client. For anything more it says
-// so, and its owner hands the connection to the kernel. It has no socket or clock.
+// window. It repairs a loss only by its timer, and sends its FIN only once. For anything more it says so, and
+// its owner hands the connection to the kernel. It has no socket or clock.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -33,17 +33,18 @@ class FastPath {
   void send(ByteView bytes, Instant now, Output output);
 
   [[nodiscard]] bool client_has_finished() const { return client_has_finished_; }
-  /// Sends our FIN, once. False if only the kernel can, as when the client has not sent its own.
+  /// Sends our FIN, once. False if the client's window has no room for it.
   bool finish(Instant now, Output output);
-  [[nodiscard]] bool has_finished() const { return has_finished_; }
-  /// Whether it is a valid reset, or acknowledges our FIN.
-  [[nodiscard]] bool is_ended_by(const packet::TcpPacket& segment) const;
-  [[nodiscard]] bool has_timed_out(Instant now) const { return now - timer_started_ >= timeout(); }
+  [[nodiscard]] bool has_finished() const { return fin_ != Fin::unsent; }
+  [[nodiscard]] bool fin_is_unacknowledged() const { return fin_ == Fin::sent; }
+  [[nodiscard]] bool has_lost_fin(Instant now) const { return fin_is_unacknowledged() && has_timed_out(now); }
+  /// Whether our FIN was acknowledged so long ago that the client's own need no longer be expected.
+  [[nodiscard]] bool has_lingered(Instant now) const;
 
   /// Acknowledgements wait for an answer to ride on. This sends one that is still owed.
   void acknowledge(Instant now, Output output);
   [[nodiscard]] bool is_at_rest() const {
-    return owed_bytes_ == 0 && unacknowledged_.empty() && !has_finished_;
+    return owed_bytes_ == 0 && unacknowledged_.empty() && !fin_is_unacknowledged();
   }
   /// If the retransmission timer has run out, sends the oldest segment again and backs off.
   void retransmit_if_due(Instant now, Output output);
@@ -66,6 +67,9 @@ class FastPath {
  private:
   using Microseconds = std::chrono::duration<std::int32_t, std::micro>;
 
+  enum class Fin : std::uint8_t { unsent, sent, acknowledged };
+
+  [[nodiscard]] bool has_timed_out(Instant now) const { return now - timer_started_ >= timeout(); }
   [[nodiscard]] bool is_plain(const packet::TcpPacket& segment) const;
   [[nodiscard]] packet::TcpPacket header(std::uint8_t flags) const;
   [[nodiscard]] Duration timeout() const;
@@ -75,6 +79,7 @@ class FastPath {
   [[nodiscard]] std::uint32_t timestamp(Instant now) const;
   [[nodiscard]] size_t segment_bytes() const;
   [[nodiscard]] std::uint32_t sent() const { return state_.acknowledged + unacknowledged_.size(); }
+  [[nodiscard]] std::uint32_t sent_with_fin() const { return sent() + (has_finished() ? 1 : 0); }
 
   TcpState state_;
   std::uint32_t clock_offset_;  // from our clock to the timestamps
@@ -91,7 +96,7 @@ class FastPath {
   std::uint8_t backoff_ = 0;
   bool is_reset_ = false;
   bool client_has_finished_ = false;
-  bool has_finished_ = false;
+  Fin fin_ = Fin::unsent;
   bool is_timing_ = false;  // the oldest unacknowledged byte was sent once, when the timer started
 };
 

@@ -48,7 +48,7 @@ std::optional<TcpState> HybridTcp::park(const packet::Flow& flow, std::string& u
   const auto found = connections_.find(flow);
   if (found == connections_.end()) return std::nullopt;
   TcpConnection& connection = *found->second;
-  if (!connection.unread_.empty()) return std::nullopt;
+  if (!connection.unread_.empty() || connection.fast_.has_finished()) return std::nullopt;
   detach(connection);
   if (connection.is_in_kernel())
     return KernelTcp::park(connection.socket_, connection.fast_.state(now), unacknowledged);
@@ -82,8 +82,19 @@ void HybridTcp::receive_after_close(const packet::TcpPacket& segment, ByteView i
   const auto found = closing_.find(segment.inbound_flow());
   if (found == closing_.end()) return kernel_.write(ip);
   if (!packet::checksums_hold(ip)) return;
-  found->second.is_ended_by(segment) ? closing_.erase(found)
-                                     : found->second.note_acknowledgement(segment, now);
+  FastPath& fast = found->second;
+  const bool client_was_first = fast.client_has_finished() && fast.fin_is_unacknowledged();
+  if (fast.needs_kernel(segment)) {
+    fast.note_acknowledgement(segment, now);
+    leave_to_kernel(fast, now);
+    closing_.erase(found);
+    return kernel_.write(ip);
+  }
+  // As in the kernel, bytes that nobody will read draw a reset.
+  const bool has_unread = !fast.receive(segment, now, output_at(now)).empty();
+  has_unread ? fast.send_reset(output_at(now)) : fast.acknowledge(now, output_at(now));
+  if (has_unread || fast.is_reset() || (client_was_first && !fast.fin_is_unacknowledged()))
+    closing_.erase(found);
 }
 
 void HybridTcp::receive_on_fast_path(TcpConnection& connection, const packet::TcpPacket& segment,
@@ -158,6 +169,7 @@ void HybridTcp::close(TcpConnection& connection) {
   FastPath& fast = connection.fast_;
   if (!is_orderly) return fast.send_reset(output_at(last_tick_));
   if (!fast.finish(last_tick_, output_at(last_tick_))) return leave_to_kernel(fast, last_tick_);
+  fast.acknowledge(last_tick_, output_at(last_tick_));
   closing_.emplace(fast.flow(), fast);
 }
 
@@ -233,14 +245,14 @@ void HybridTcp::tick(Instant now) {
     take_back(in_kernel_.front(), now);
   }
   absl::erase_if(closing_, [&](auto& entry) {
-    if (!entry.second.has_timed_out(now)) return false;
+    if (!entry.second.has_lost_fin(now)) return entry.second.has_lingered(now);
     leave_to_kernel(entry.second, now);
     return true;
   });
   for (auto next = unsettled_.begin(); next != unsettled_.end();) {
     TcpConnection& connection = *next++;
     FastPath& fast = connection.fast_;
-    const bool has_lost_fin = fast.has_finished() && fast.has_timed_out(now);
+    const bool has_lost_fin = fast.has_lost_fin(now);
     fast.retransmit_if_due(now, output_at(now));
     if (connection.wants_socket_ || has_lost_fin || fast.is_hopeless()) hand_over(connection, now);
     if (connection.is_in_kernel()) continue;

@@ -1,5 +1,5 @@
 // A gateway's TCP. A connection lives on the fast path, as a few hundred bytes, and has a socket of the
-// kernel only from a gap in the segments, a bulk transfer or our own close until it has rested for a while.
+// kernel only from a gap in the segments or a bulk transfer until it has rested for a while.
 // journal/tcp-in-user-space.md has the measurements.
 #pragma once
 
@@ -75,7 +75,7 @@ class HybridTcp {
   size_t max_sockets_;
   Output output_;
   absl::flat_hash_map<packet::Flow, TcpConnection*> connections_;
-  absl::flat_hash_map<packet::Flow, FastPath> closing_;  // for one timeout after our FIN
+  absl::flat_hash_map<packet::Flow, FastPath> closing_;  // those that their users have closed
   List unsettled_;  // on the fast path: they owe or await an acknowledgement, or want a socket
   List in_kernel_;  // by when they were last heard
   size_t sockets_ = 0;

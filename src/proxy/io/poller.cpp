@@ -95,7 +95,8 @@ void Poller::serve_handshakes() {
     listener.on_ready(std::exchange(listener.queued_events_, 0));
     const Instant now = read_clock();
     const Duration taken = running_time_ - std::exchange(handshakes_served_, running_time_);
-    handshake_pace_ += (taken - handshake_pace_) / kHandshakesInThePace;
+    // The whole queue gives way to requests at once, so that wait is no part of the pace.
+    handshake_pace_ += (std::min(taken, kLongestStep) - handshake_pace_) / kHandshakesInThePace;
     if (now > end) break;
   }
 }
