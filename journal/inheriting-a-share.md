@@ -18,7 +18,7 @@ Only the last was built.
 | Any site renews, and all sites must grant | One dead site of sixty would stop inheritance |
 | The gateway declares a bound on its unread requests beforehand. Siblings or a third of the nodes renew, and two thirds grant | Chosen |
 
-The bound is never inherited, since nothing proves that a gateway is dead. It is an eighth of the share above the recent peak, because at full load a tenth of the share can become unread in one tick.
+The bound is never inherited, since nothing proves that a gateway is dead. It is a sixteenth of the share above the recent peak, and an eighth at least.
 
 ## What went wrong on the way
 
@@ -29,9 +29,24 @@ The bound is never inherited, since nothing proves that a gateway is dead. It is
 - With three witnesses the model passed 14 million states unfinished. It has the heir's own and the one that two quorums share: 858,450 states. So Spin does not check the quorums' sizes, loans or changes of `mesh.toml`.
   `Leases.TheCapHoldsThroughRandomFaults` runs the real quorums, on nine or ten nodes.
 
-## Why it is not in the product yet
+## Two new ways over the cap
 
-With a gateway off for 45 s, one run at 1:500 with three sites had 21 s of impact and 23 failed payments, and kept all five promises. That run also had sharing by traits, so the gain is not the leases' alone. The cap held in six tests with real clients.
+The first version was set aside for these, and for two unit tests that missed their throughput.
 
-But the design adds two ways over the cap: a gateway that is suspended with its monotonic clock stopped, and one that is cut off with a very different `mesh.toml`. Two of its own unit tests miss their throughput, with 201 against 204 and 221 against 228,
-and it has not been tried beside a gateway's hand-over. It is kept in `experiments/share_leases` until those are mended. A lease should also end by the wall clock.
+**A suspended machine** wakes with its monotonic clock where it was, and so with a lease that others have outwaited. Loans had the same hole.
+
+| Option | Verdict |
+| --- | --- |
+| Count on `CLOCK_BOOTTIME` | It misses a virtual machine whose wall clock is set as it resumes |
+| A lease of so many requests, and not of so many seconds | It needs no clock. But a supervisor that is 0.2 s late for lack of CPU looks the same as a pause, and would stop its shards. The budget would also come off the bequest. Not built |
+| Watch the wall clock's lead over the monotonic one | Chosen. It is constant but for a suspension or a step, and a step costs one renewal |
+| Ask the witnesses | Chosen too. Each says how long ago it heard the renewal before. If that is longer than the gateway thinks it is since it sent that one, its clock has stood still. No delay can fake that |
+
+The model already let a shard use a stale reading of the clock until its next confirmation, so the wall clock is read only there. A machine whose clocks all stop can still go over, until the first witness answers.
+A first idea, to end the lease when a witness says that it has granted the bequest, would have throttled two siblings for 2 s each time that they heard each other again.
+
+**A cut-off gateway with an edited `mesh.toml`** needed no lease if the file lacked its siblings, and few witnesses if it lacked those. Now a disputed stake calls for witnesses, and each of them says how many nodes its own file has.
+Counting only witnesses with the same file would have cost a gateway its share whenever it was reloaded first while its sibling was dead.
+
+**The throughput.** Of a cap of 240, an heir sent 201 where the test asks for 204. Halving the room above the peak mended that. With a cut-off gateway still sending, the origin got 221 of the 228 asked for, and then 226:
+that gateway went on lowering what it kept, which nobody heard. It now lowers it only while renewals are accepted.

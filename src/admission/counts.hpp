@@ -2,6 +2,7 @@
 // shards there are, and no thread has to see every request.
 #pragma once
 
+#include <climits>
 #include <string_view>
 
 #include "admission/bucket.hpp"
@@ -17,6 +18,14 @@ constexpr ShardIndex kSupervisorsShard = 255;
 /// Shards go on for this long without their supervisor. Soon after, the other nodes may forget its stake and
 /// give its share to another gateway.
 constexpr Duration kShareOutlastsSupervisor = 9s;
+
+/// How far the wall clock is ahead of the monotonic one, which stands still while the machine is suspended.
+/// It changes only then, or when the clock is set. A pause between the two readings can only make it too
+/// small.
+inline Duration wall_clock_lead() {
+  const Duration wall = std::chrono::system_clock::now().time_since_epoch();
+  return wall - Clock::now().time_since_epoch();
+}
 
 /// What a shard and its predecessors have decided. Only the living one writes it.
 struct Counters {
@@ -60,6 +69,33 @@ class Counts {
     std::atomic<Instant> until;
   };
 
+  /// From the supervisor's admission::Lease, and in the same order with the shards as Limit.
+  struct Lease {
+    std::atomic<int> kept;  ///< The most unread, and the most held after `until`. 0 if it needs no lease.
+    std::atomic<Instant> until;
+    /// An `until` that some shard has seen pass. Another may have been frozen since it read the clock.
+    std::atomic<Instant> passed;
+    std::atomic<Duration> wall_clock_lead;  ///< Since before the lease, or any loan, was asked for.
+
+    [[nodiscard]] int most_unread() const {
+      const int most = kept;
+      return most > 0 ? most : INT_MAX;
+    }
+    [[nodiscard]] int most_held(Instant now) const {
+      return std::max(now, passed.load()) < until.load() ? INT_MAX : most_unread();
+    }
+    [[nodiscard]] bool has_slept(Duration lead) const { return lead > wall_clock_lead.load() + 20ms; }
+    /// Call both before a request stops counting as unread.
+    void note_wall_clock(Duration lead) {
+      if (has_slept(lead)) note_time(Instant::max());
+    }
+    void note_time(Instant now) {
+      const Instant end = until;
+      for (Instant seen = passed; now >= end && seen < end && !passed.compare_exchange_weak(seen, end);) {
+      }
+    }
+  };
+
   /// How a service stands to its own limits.
   struct Service {
     Bucket granted;  ///< At `max_rps`, like the next.
@@ -99,9 +135,10 @@ class Counts {
   [[nodiscard]] bool has_room(Gauge gauge, std::uint64_t source, double most, bool is_counted = false) const;
   [[nodiscard]] int permits(Instant now) const {
     const Instant until = limit.until;
-    if (now < until) return limit.permits;
-    return now < until + kShareOutlastsSupervisor ? limit.own.load() : 0;
+    if (now >= until + kShareOutlastsSupervisor) return 0;
+    return std::min((now < until ? limit.permits : limit.own).load(), lease.most_held(now));
   }
+  [[nodiscard]] int most_unread() const { return std::min(limit.own.load(), lease.most_unread()); }
   /// The waiting requests that are lighter than `weight`.
   [[nodiscard]] int waiting_below(Weight weight) const {
     int count = 0;
@@ -112,6 +149,7 @@ class Counts {
 
   std::uint64_t seed;  ///< For part_of(). It is set before any shard starts.
   Limit limit;
+  Lease lease;
   PermitPool pool;
   std::atomic<Instant> paced_until;
   Bucket detours;

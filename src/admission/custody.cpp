@@ -77,6 +77,7 @@ std::vector<SharedPermit> Custody::take(size_t service, size_t count) {
 SharedPermit Custody::share(const Request& request) {
   return {this, lifetime_.guard([this, request](void*) {
             const Instant now = Clock::now();
+            counts_.lease.note_wall_clock(wall_clock_lead());
             own_shard_.mark_read(request, now);
             own_shard_.schedule(now);
             unread_file_.set(--held_);

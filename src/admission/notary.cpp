@@ -1,6 +1,7 @@
 #include "admission/notary.hpp"
 
 #include "admission/stakes.hpp"
+#include "admission/witness.hpp"
 #include "node/node.hpp"
 
 namespace seawall::admission {
@@ -10,7 +11,9 @@ namespace {
 class Notary {
  public:
   explicit Notary(node::Node& node)
-      : node_(node), teller_(node.loop(), 1s, [this](Instant now) { tell(now); }) {}
+      : witness(node.config(), Clock::now()),
+        node_(node),
+        teller_(node.loop(), 1s, [this](Instant now) { tell(now); }) {}
 
   void on_hearsay(const mesh::Peer& /*from*/, ByteView payload) {
     if (const auto hearsay = mesh::decode<Hearsay>(payload))
@@ -25,6 +28,17 @@ class Notary {
                                 as_bytes(attestation.SerializeAsString()));
     }
   }
+
+  void on_renewal(const mesh::Peer& from, ByteView payload) {
+    const auto renewal = mesh::decode<Renewal>(payload);
+    if (!renewal || node_.config().find_gateway(from.id) == nullptr) return;
+    const Instant now = Clock::now();
+    const Testimony testimony = witness.handle(from.id, from.run.value, *renewal, now);
+    for (const auto& [silent, permits] : testimony.grants()) book_.note_inherited({silent}, now);
+    node_.mesh().send_datagram(from.id, mesh::Topic::testimonies, as_bytes(testimony.SerializeAsString()));
+  }
+
+  Witness witness;
 
  private:
   void tell(Instant now) {
@@ -54,11 +68,14 @@ void hold_unread_records(mesh::Mesh& mesh) {
 
 }  // namespace
 
-void add_notary(node::Node& node) {
+std::shared_ptr<Witness> add_notary(node::Node& node) {
   if (node.self().role != config::Role::gateway) hold_unread_records(node.mesh());
   const auto notary = std::make_shared<Notary>(node);
   node.mesh().on_receive(mesh::Topic::stakes, std::bind_front(&Notary::on_stake, notary));
   node.mesh().on_receive(mesh::Topic::hearsay, std::bind_front(&Notary::on_hearsay, notary));
+  node.mesh().on_receive(mesh::Topic::renewals, std::bind_front(&Notary::on_renewal, notary));
+  node.on_reload([notary, &node] { notary->witness.reconfigure(node.config()); });
+  return {notary, &notary->witness};
 }
 
 }  // namespace seawall::admission

@@ -1,6 +1,8 @@
 // Every node's part in the cap: it records the gateways' stakes, and tells each what the others hold.
-// Sites and controllers also hold copies for gateway/unread_copies.hpp.
+// It is a witness to their leases. Sites and controllers also hold copies for gateway/unread_copies.hpp.
 #pragma once
+
+#include <memory>
 
 namespace seawall::node {
 class Node;
@@ -8,6 +10,8 @@ class Node;
 
 namespace seawall::admission {
 
-void add_notary(node::Node& node);
+class Witness;
+
+std::shared_ptr<Witness> add_notary(node::Node& node);
 
 }  // namespace seawall::admission

@@ -88,6 +88,7 @@ void Permit::settle() {
 void Permit::settle(Instant read) {
   ShardEnd& shard = *std::exchange(shard_, nullptr);
   listener_ = nullptr;
+  shard.counts_.lease.note_wall_clock(wall_clock_lead());
   shard.shard_.mark_read(request_, read);
   if (sent_ != nullptr) {
     add(sent_->unread, -1);

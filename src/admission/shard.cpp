@@ -202,7 +202,7 @@ int Shard::spared_by(Weight weight) const {
 
 Instant Shard::turn_of(Weight weight, Instant now) const {
   if (counts_.pool.held() + spared_by(weight) >= counts_.permits(now) ||
-      counts_[Counts::kUnread] >= counts_.limit.own)
+      counts_[Counts::kUnread] >= counts_.most_unread())
     return Instant::max();
   if (weight < paced_from_ && counts_[Counts::kWaiting] == 0) return now;
   const int permits = counts_.permits(now);
@@ -222,17 +222,18 @@ void Shard::take_permit(const Request& request) {
 }
 
 // Borrowed permits never raise the number unread, so a shard that freezes in mid-send, and wakes after the
-// loans have lapsed, still fits in its gateway's own share.
+// loans and the lease have lapsed, still fits in what its gateway has kept.
 bool Shard::try_take_permit(const Request& request, Weight weight, Instant now) {
   take_permit(request);
-  if (counts_.pool.held() + spared_by(weight) <= counts_.permits(now) &&
-      counts_[Counts::kUnread] <= counts_.limit.own)
+  if (counts_[Counts::kUnread] <= counts_.most_unread() &&
+      counts_.pool.held() + spared_by(weight) <= counts_.permits(now))
     return true;
   return_unused(request);
   return false;
 }
 
 void Shard::mark_read(const Request& request, Instant now) {
+  counts_.lease.note_time(now);
   unread_.count(request, -1);
   counts_.pool.cool(now);
 }

@@ -51,6 +51,7 @@ void Share::advance(Instant now) {
   home_ = std::min(ripe_home_, ceiling_);
   lent_.expire(now);
   borrowed_.expire(now);
+  if (now >= inherited_.until) inherited_ = {};
 }
 
 std::uint32_t Share::lend(NodeId borrower, std::uint32_t wanted, std::uint32_t held, Instant now) {
@@ -63,11 +64,16 @@ std::uint32_t Share::lend(NodeId borrower, std::uint32_t wanted, std::uint32_t h
 std::uint32_t Share::total_at(Instant then) const {
   Loans lasting = borrowed_;
   lasting.expire(then);
-  return own() + (home_ > 0 ? lasting.sum() : 0);
+  return own() + (then < inherited_.until ? inherited() : 0) + (home_ > 0 ? lasting.sum() : 0);
 }
 
 void Share::borrow(NodeId lender, std::uint32_t permits, Instant since) {
-  borrowed_.add(lender, permits, since + kLoanTerm);
+  if (since >= borrows_since_) borrowed_.add(lender, permits, since + kLoanTerm);
+}
+
+void Share::forget_borrowed(Instant now) {
+  borrowed_ = {};
+  borrows_since_ = now;
 }
 
 }  // namespace seawall::admission

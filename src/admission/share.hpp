@@ -8,6 +8,7 @@
 //  - borrowed permits never raise the number unread, so a borrower that freezes in mid-send and wakes
 //    after its loans have lapsed still fits in its own part;
 //  - a gateway that starts waits until all that its previous run sent or lent has lapsed.
+// What it inherits from a silent sibling (lease.hpp) it uses as it does a loan.
 #pragma once
 
 #include <cstdint>
@@ -29,12 +30,20 @@ std::uint32_t part_of(std::uint32_t limit, const config::Origin& origin, NodeId 
 /// Its part of the cap.
 std::uint32_t home_share(const config::Origin& origin, NodeId gateway);
 
+struct Inherited {
+  std::uint32_t permits = 0;
+  Instant until;
+};
+
 class Share {
  public:
   /// A larger home takes effect after kStartDelay, as the siblings may still be using the difference.
   void set_home(std::uint32_t home, Instant now);
   /// The home is no more than this, from the next advance().
   void set_ceiling(std::uint32_t ceiling) { ceiling_ = ceiling; }
+  void inherit(Inherited inherited) { inherited_ = inherited; }
+  /// Gives up every loan that was asked for before `now`.
+  void forget_borrowed(Instant now);
   void advance(Instant now);
 
   /// Lends as much of `wanted` as is safe while `held` permits are in use here, and returns how much.
@@ -43,8 +52,11 @@ class Share {
 
   [[nodiscard]] std::uint32_t lent_to(NodeId borrower) const { return lent_.with(borrower); }
   [[nodiscard]] std::uint32_t home() const { return home_; }
+  [[nodiscard]] std::uint32_t inherited() const { return home_ > 0 ? inherited_.permits : 0; }
   [[nodiscard]] std::uint32_t own() const { return home_ - std::min(home_, lent_.sum()); }
-  [[nodiscard]] std::uint32_t total() const { return own() + (home_ > 0 ? borrowed_.sum() : 0); }
+  [[nodiscard]] std::uint32_t total() const {
+    return own() + inherited() + (home_ > 0 ? borrowed_.sum() : 0);
+  }
   /// Counting only the loans that will still hold then.
   [[nodiscard]] std::uint32_t total_at(Instant then) const;
 
@@ -73,8 +85,10 @@ class Share {
   std::uint32_t ripe_home_ = 0;
   std::uint32_t next_home_ = 0;
   Instant starts_at_;
+  Instant borrows_since_;
   Loans lent_;
   Loans borrowed_;
+  Inherited inherited_;
 };
 
 }  // namespace seawall::admission

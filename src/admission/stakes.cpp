@@ -16,7 +16,7 @@ Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::Mes
     const auto& [id, entry] = item;
     if (id != from) return now - entry.heard > kStakeMemory && config.find_gateway(id) == nullptr;
     const bool repeated = entry.stake.origin() == stake.origin() && entry.stake.part() <= stake.part();
-    return repeated || (entry.replaced && now - *entry.replaced > kStartDelay);
+    return repeated || (entry.replaced && now - *entry.replaced > std::max(kStartDelay, kGrantCools));
   });
   // An origin may have another name in this node's file than in a gateway's.
   const auto names = [&](NodeId id, const Stake& of) {
@@ -38,6 +38,12 @@ Attestation StakeBook::handle(NodeId from, const Stake& stake, const config::Mes
   attestation.set_part(stake.part());
   for (const auto& [id, part] : parts) attestation.set_others_part(attestation.others_part() + part);
   return attestation;
+}
+
+void StakeBook::note_inherited(NodeId gateway, Instant now) {
+  for (auto& [id, entry] : entries_) {
+    if (id == gateway) entry.heard = now;
+  }
 }
 
 Hearsay StakeBook::hearsay(const config::MeshConfig& config, Instant now) const {

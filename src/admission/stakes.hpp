@@ -11,7 +11,7 @@
 #include <map>
 
 #include "admission/cap.pb.h"
-#include "admission/share.hpp"
+#include "admission/lease_terms.hpp"
 
 namespace seawall::admission {
 
@@ -24,6 +24,9 @@ bool is_sane(const Stake& stake);
 class StakeBook {
  public:
   Attestation handle(NodeId from, const Stake& stake, const config::MeshConfig& config, Instant now);
+
+  /// A sibling is using that gateway's stake, which counts as hearing it.
+  void note_inherited(NodeId gateway, Instant now);
 
   /// Of the gateways in `config` that it has heard lately.
   [[nodiscard]] Hearsay hearsay(const config::MeshConfig& config, Instant now) const;

@@ -208,7 +208,7 @@ double Supervisor::places_for(size_t service) const {
 Report Supervisor::own_report(Instant now) {
   Report report;
   report.set_sent_at_ns(now.time_since_epoch().count());
-  report.set_home(share_.home());
+  report.set_home(share_.home() + share_.inherited());
   report.mutable_demand()->Assign(demand_.by_weight.begin(), demand_.by_weight.end());
   report.set_later_requests(later_requests_.value);
   report.set_detours(detours_.value);
@@ -275,7 +275,7 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
 
 void Supervisor::offer_detours(Allowance::Service& terms, const std::map<size_t, std::vector<NodeId>>& hosts,
                                const std::map<size_t, Load>& origins, Instant now) const {
-  const double home = share_.home();
+  const double home = share_.home() + share_.inherited();
   double senders = 0;
   for (const auto& [index, origin] : origins) senders += origin.takes_clients ? origin.home : 0;
   double steady = 0;
@@ -331,10 +331,10 @@ void Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, cons
     const Peer& peer = peers_.at(id);
     if (peer.origin != origin_) continue;
     // A sibling that has withdrawn frees its share faster than the averages show.
-    report.set_wants(
-        std::lround(peer.report.withdrawn() && !conditions_.withdrawn
-                        ? std::max(0.0, loads.gateway.demand.below(level) / kBorrowAboveLoad - home)
-                        : std::max(0.0, need / kBusyLoad - home)));
+    report.set_wants(std::lround(
+        peer.report.withdrawn() && !conditions_.withdrawn
+            ? std::max(0.0, loads.gateway.demand.below(level) / kBorrowAboveLoad - loads.gateway.home)
+            : std::max(0.0, need / kBusyLoad - loads.gateway.home)));
     if (!peer.is_live(now) || asked == 0) continue;
     const auto offer = static_cast<std::uint32_t>(peer.report.wants() * on_loan / asked);
     set_limit(offer - std::min(offer, share_.lent_to(id)), now);

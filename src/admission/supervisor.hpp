@@ -37,8 +37,10 @@ class Supervisor {
   Supervisor(NodeId self, const config::MeshConfig& config, Counts& counts, const Histories& histories,
              std::uint64_t seed, Instant now);
   void reconfigure(const config::MeshConfig& config, Instant now);
-  /// What the Allotment allows.
+  /// What the Allotment and the Lease allow.
   void set_ceiling(std::uint32_t permits) { share_.set_ceiling(permits); }
+  void inherit(Inherited inherited) { share_.inherit(inherited); }
+  void forget_borrowed(Instant now) { share_.forget_borrowed(now); }
   void set_conditions(Conditions conditions) { conditions_ = std::move(conditions); }
 
   void handle_summary(ShardIndex shard, const Summary& summary, Instant now);

@@ -3,8 +3,6 @@
 #include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
 
-#include "admission/notary.hpp"
-
 namespace seawall::admission {
 namespace {
 
@@ -38,6 +36,7 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
       own_shard_(node.loop(), kSupervisorsShard, counts_, supervisor_.histories()),
       custody_(node, shards, counts_, own_shard_),
       allotment_(node.self().id, node.config()),
+      leases_(node, counts_),
       is_busy_(shards.size()),
       staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
   listen_to_mesh();
@@ -58,7 +57,6 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
     tick();  // so that new limits hold once the reload has returned
     stake_everywhere();
   });
-  add_notary(node);
   review_allotment();
   node.add_need("a mesh.toml in which its siblings leave it its share",
                 [this] { return allotment_.is_whole() || !allotment_.is_disputed(); });
@@ -113,7 +111,8 @@ void SupervisorEnd::stake_everywhere() {
 void SupervisorEnd::review_allotment() {
   const bool was_disputed = allotment_.is_disputed();
   allotment_.review(Clock::now());
-  supervisor_.set_ceiling(allotment_.permits());
+  leases_.lease().set_disputed(allotment_.is_disputed(), Clock::now());
+  supervisor_.set_ceiling(std::min(allotment_.permits(), leases_.lease().ceiling(Clock::now())));
   if (was_disputed || !allotment_.is_disputed()) return;
   spdlog::warn("this origin's gateways differ in their mesh.toml, so this one keeps to {} requests a second",
                allotment_.permits());
@@ -138,8 +137,9 @@ double SupervisorEnd::usable_rps() const {
 
 void SupervisorEnd::tick() {
   measure_usable_share();
-  review_allotment();
   const Instant now = Clock::now();
+  leases_.tick(supervisor_, allotment_.is_whole() && !allotment_.is_disputed(), now);
+  review_allotment();
   const Supervisor::Orders orders = supervisor_.tick(now);
   suspects_.tick(now);
   tell_gateways(orders, now);
@@ -197,6 +197,7 @@ http::Json SupervisorEnd::status() const {
           {"awaits_confirmations", awaits_confirmations()},
           {"unread", counts_[Counts::kUnread]},
           {"home_rps", supervisor_.share().home()},
+          {"inherited_rps", supervisor_.share().inherited()},
           {"demand_rps", std::round(supervisor_.demand())},
           {"waiting", counts_[Counts::kWaiting]},
           {"door_open", !supervisor_.door().closed()},
@@ -221,8 +222,10 @@ void SupervisorEnd::collect(node::Metrics& metrics) const {
   metrics.counter("cap_moved_clients_total", "Clients asked to reconnect, to even out the origins.",
                   counters.moved);
   metrics.gauge("cap_share", "Requests a second that this gateway may send.", supervisor_.share().total());
+  metrics.gauge("cap_inherited", "The part of its share that comes from siblings that are silent.",
+                supervisor_.share().inherited());
   metrics.gauge("cap_usable",
-                "What it can send of that, while its applications are as slow to confirm requests.",
+                "What it can send of its share, while its applications are as slow to confirm requests.",
                 usable_rps());
   metrics.gauge(
       "cap_awaits_confirmations",

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "admission/custody.hpp"
+#include "admission/lease_end.hpp"
 #include "admission/shard_end.hpp"
 #include "admission/stakes.hpp"
 #include "admission/supervisor.hpp"
@@ -60,6 +61,7 @@ class SupervisorEnd {
   TimedShard own_shard_;
   Custody custody_;
   Allotment allotment_;
+  LeaseEnd leases_;
   Suspects suspects_;
   std::vector<bool> is_busy_;  // by shard
   Average unread_{.span_s = 5};

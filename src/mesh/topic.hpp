@@ -31,10 +31,12 @@ enum class Topic : std::uint8_t {
   shards = 28,        ///< Anything else between them.
   ledger_log = 29,    ///< Pages of a voter's log, which must not stand in the way of claims.
   notice = 30,  ///< To a gateway that the sender is about to shut out, since its mesh.toml no longer has it.
-  addresses = 31,  ///< The gateways' addresses that applications can learn.
-  hearsay = 32,    ///< The stakes that a node is hearing.
-  unread = 36,     ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
-  histories = 44,  ///< What sources and traits have asked for at each gateway.
+  addresses = 31,    ///< The gateways' addresses that applications can learn.
+  hearsay = 32,      ///< The stakes that a node is hearing.
+  unread = 36,       ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
+  renewals = 40,     ///< Of a gateway's lease on its share of the cap.
+  testimonies = 41,  ///< The replies to those.
+  histories = 44,    ///< What sources and traits have asked for at each gateway.
 };
 
 constexpr std::uint8_t kTopicLimit = 64;
