@@ -12,11 +12,6 @@ class Ja4 {
   Ja4() = default;
   /// `hello` is the whole handshake message, from its type on. Any bytes give some fingerprint.
   explicit Ja4(std::string_view hello);
-  static Ja4 from_text(std::string_view text) {
-    Ja4 copy;
-    text.copy(copy.text_.data(), copy.text_.size());
-    return copy;
-  }
 
   /// Empty if it was made from no hello.
   [[nodiscard]] std::string_view text() const { return {text_.data(), text_[0] == 0 ? 0 : text_.size()}; }

@@ -7,12 +7,16 @@ namespace {
 
 constexpr size_t kBytesPerWrite = size_t{64} << 10;
 
-/// An idle connection must hold no buffer.
-void keep_only(std::string& buffer, std::string_view rest) {
-  if (rest.size() != buffer.size() || rest.data() != buffer.data()) std::string(rest).swap(buffer);
+}  // namespace
+
+void TlsLayer::Leftover::append(std::string_view bytes) {
+  bytes_ ? void(bytes_->append(bytes)) : keep(bytes);
 }
 
-}  // namespace
+void TlsLayer::Leftover::keep(std::string_view bytes) {
+  if (bytes.size() == view().size() && bytes.data() == view().data()) return;
+  bytes_ = bytes.empty() ? nullptr : std::make_unique<std::string>(bytes);
+}
 
 TlsLayer::TlsLayer(Transport& transport, TlsSession session, std::string_view received)
     : transport_(transport),
@@ -22,16 +26,18 @@ TlsLayer::TlsLayer(Transport& transport, TlsSession session, std::string_view re
 Io TlsLayer::shake_hands(std::string& data) {
   std::array<char, kReadBytes> buffer;
   while (!records_) {
-    const std::string received = std::exchange(partial_record_, {});
+    const Leftover received = std::exchange(partial_record_, Leftover());
     size_t count = 0;
     const Io result = received.empty() ? transport_.read(buffer, count) : Io::done;
-    std::string_view bytes = received.empty() ? std::string_view(buffer.data(), count) : received;
-    const Handshake::Step step = handshake_->advance(bytes, unsent_);
+    std::string_view bytes = received.empty() ? std::string_view(buffer.data(), count) : received.view();
+    std::string flight;
+    const Handshake::Step step = handshake_->advance(bytes, flight);
+    unsent_.append(flight);
     if (step == Handshake::Step::done) {
       records_.emplace(handshake_->terms(), handshake_->secrets());
       client_ = handshake_->client();
       server_name_ = handshake_->server_name();
-      fingerprint_ = handshake_->fingerprint();
+      fingerprint_ = std::string(handshake_->fingerprint().text());
       open_records(bytes, data);
       if (!records_->terms().is_server || !records_->terms().is_tls13) break;
       // All that is unsent is a session ticket, which goes with the first answer. Sent sooner and never
@@ -45,11 +51,17 @@ Io TlsLayer::shake_hands(std::string& data) {
   return flush();
 }
 
-void TlsLayer::open_records(std::string_view bytes, std::string& data) {
+bool TlsLayer::open_records(std::string_view bytes, std::string& data) {
   if (handshake_ && !handshake_->awaits_ticket(bytes)) handshake_.reset();
-  if (!partial_record_.empty()) bytes = partial_record_.append(bytes);
-  records_->receive(bytes, data, unsent_);
-  keep_only(partial_record_, bytes);
+  if (!partial_record_.empty()) {
+    partial_record_.append(bytes);
+    bytes = partial_record_.view();
+  }
+  std::string reply;
+  records_->receive(bytes, data, reply);
+  partial_record_.keep(bytes);
+  unsent_.append(reply);
+  return !reply.empty();
 }
 
 Io TlsLayer::receive(std::string& data) {
@@ -62,9 +74,7 @@ Io TlsLayer::receive(std::string& data) {
     // A request carries its own length, so a client's bare FIN cannot cut one unnoticed. An answer may not.
     if (result == Io::closed && (!records_->terms().is_server || !partial_record_.empty())) return Io::failed;
     if (result != Io::done) return result;
-    const size_t unsent_before = unsent_.size();
-    open_records({buffer.data(), count}, data);
-    if (unsent_.size() > unsent_before) flush();
+    if (open_records({buffer.data(), count}, data)) flush();
     if (data.size() > size_before) return Io::done;
   }
   if (records_->reading() == Records::Reading::closed) return Io::closed;
@@ -73,18 +83,18 @@ Io TlsLayer::receive(std::string& data) {
 }
 
 Io TlsLayer::flush() {
-  std::string_view rest = unsent_;
+  std::string_view rest = unsent_.view();
   const Io result = transport_.write_all(rest);
-  keep_only(unsent_, rest);
+  unsent_.keep(rest);
   return result;
 }
 
 Io TlsLayer::send(std::string_view& bytes) {
   thread_local std::string scratch;
   while (!bytes.empty()) {
-    std::string_view rest = unsent_;
+    std::string_view rest = unsent_.view();
     if (unsent_data_ == 0) {
-      scratch = unsent_;
+      scratch = rest;
       if (!records_ || !records_->send(bytes.substr(0, kBytesPerWrite), scratch)) return Io::failed;
       unsent_data_ = std::min(bytes.size(), kBytesPerWrite);
       rest = scratch;
@@ -96,14 +106,16 @@ Io TlsLayer::send(std::string_view& bytes) {
         result == Io::done ? unsent_data_ : std::min(size_before - rest.size(), unsent_data_ - 1);
     bytes.remove_prefix(sent);
     unsent_data_ -= sent;
-    keep_only(unsent_, rest);
+    unsent_.keep(rest);
     if (result != Io::done) return result;
   }
   return Io::done;
 }
 
 void TlsLayer::finish_sending() {
-  if (records_) records_->close(unsent_);
+  std::string alert;
+  if (records_) records_->close(alert);
+  unsent_.append(alert);
   flush();
 }
 

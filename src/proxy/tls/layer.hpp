@@ -1,6 +1,10 @@
 // TLS between a Stream and its Transport: first OpenSSL's handshake, and then our records.
 #pragma once
 
+#include <absl/hash/hash.h>
+
+#include <boost/flyweight.hpp>
+
 #include "proxy/io/transport.hpp"
 #include "proxy/tls/handshake.hpp"
 
@@ -24,24 +28,43 @@ class TlsLayer {
   [[nodiscard]] bool is_worn() const { return records_ && records_->is_worn(); }
   /// Null unless the client has shown a certificate.
   [[nodiscard]] const CertifiedClient* client() const { return client_.get(); }
-  [[nodiscard]] const std::string& server_name() const { return server_name_; }
-  [[nodiscard]] std::string_view fingerprint() const { return fingerprint_.text(); }
+  [[nodiscard]] const std::string& server_name() const { return server_name_.get(); }
+  [[nodiscard]] std::string_view fingerprint() const { return fingerprint_.get(); }
   [[nodiscard]] bool has_closing_alert() const {
     return records_ && records_->reading() == Records::Reading::closed;
   }
 
  private:
-  void open_records(std::string_view bytes, std::string& data);
+  /// Most connections have one of a few, so equal ones share their memory.
+  using SharedText =
+      boost::flyweight<std::string, boost::flyweights::hashed_factory<absl::Hash<std::string>>>;
+
+  /// Bytes that wait for a later call. There are seldom any, and then it is only a pointer.
+  class Leftover {
+   public:
+    explicit Leftover(std::string_view bytes = {}) { keep(bytes); }
+    [[nodiscard]] std::string_view view() const { return bytes_ ? *bytes_ : std::string_view(); }
+    [[nodiscard]] bool empty() const { return !bytes_; }
+    void append(std::string_view bytes);
+    /// They may be the end of view().
+    void keep(std::string_view bytes);
+
+   private:
+    std::unique_ptr<std::string> bytes_;
+  };
+
+  /// Returns whether the peer is owed a reply.
+  bool open_records(std::string_view bytes, std::string& data);
   Io flush();
 
   Transport& transport_;
   std::unique_ptr<Handshake> handshake_;
   std::optional<Records> records_;
   std::unique_ptr<CertifiedClient> client_;
-  std::string server_name_;
-  Ja4 fingerprint_;
-  std::string partial_record_;  // at first, what had been received already
-  std::string unsent_;
+  SharedText server_name_;
+  SharedText fingerprint_;
+  Leftover partial_record_;  // at first, what had been received already
+  Leftover unsent_;
   size_t unsent_data_ = 0;  // how much of what send() will be offered again is already sealed
 };
 

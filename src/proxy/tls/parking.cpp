@@ -53,7 +53,7 @@ TlsLayer::TlsLayer(Transport& transport, const parked::Tls& state)
     : transport_(transport),
       records_(std::in_place, state.records()),
       server_name_(state.server_name()),
-      fingerprint_(Ja4::from_text(state.fingerprint())),
+      fingerprint_(state.fingerprint()),
       partial_record_(state.partial_record()),
       unsent_(state.unsent()),
       unsent_data_(state.unsent_data()) {
@@ -65,10 +65,10 @@ TlsLayer::TlsLayer(Transport& transport, const parked::Tls& state)
 
 bool TlsLayer::park(parked::Tls& state) {
   if (!records_ || !records_->park(*state.mutable_records())) return false;
-  state.set_server_name(server_name_);
-  state.set_fingerprint(std::string(fingerprint_.text()));
-  state.set_partial_record(partial_record_);
-  state.set_unsent(unsent_);
+  state.set_server_name(server_name());
+  state.set_fingerprint(fingerprint_.get());
+  state.set_partial_record(std::string(partial_record_.view()));
+  state.set_unsent(std::string(unsent_.view()));
   state.set_unsent_data(unsent_data_);
   if (!client_) return true;
   parked::Tls::Certificate& shown = *state.mutable_client();
