@@ -1,11 +1,12 @@
-// The filter at the mission's full size, beside its peers. Arguments pick parts: programs, roofline, native,
-// budgets, rules, transports.
+// The filter at the mission's full size, beside its peers. Arguments pick parts: programs, families,
+// roofline, native, budgets, rules, transports.
 #include "bench/filter/parts.hpp"
 #include "bench/pick_parts.hpp"
 
 int main(int argc, char** argv) try {
   using namespace seawall::bench;
   const auto parts = pick_parts<void (*)(Workload&, Figures&)>({{"programs", measure_programs},
+                                                                {"families", measure_families},
                                                                 {"roofline", measure_roofline},
                                                                 {"native", measure_native},
                                                                 {"budgets", measure_budgets},

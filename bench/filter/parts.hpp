@@ -13,6 +13,8 @@ namespace seawall::bench {
 
 /// Program costs in XDP, beside the peers.
 void measure_programs(Workload& workload, Figures& figures);
+/// The whole filter in XDP on IPv6, beside the same on IPv4.
+void measure_families(Workload& workload, Figures& figures);
 /// What memory alone costs an XDP program on this machine. It has no target.
 void measure_roofline(Workload& workload, Figures& figures);
 /// The native filter on frames in memory.

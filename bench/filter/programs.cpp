@@ -2,6 +2,7 @@
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
 
+#include "bench/filter/ipv6_workload.hpp"
 #include "bench/filter/parts.hpp"
 #include "bench/filter/rivals.hpp"
 #include "filter/kernel/test_run.hpp"
@@ -192,6 +193,28 @@ void measure_roofline(Workload& workload, Figures& /*figures*/) {
   }
   compare(reads, "ns");
   compare(chains, "ns");
+}
+
+void measure_families(Workload& workload, Figures& figures) {
+  filter::TableSizes sizes = kFullSize;
+  sizes.ipv6 = true;
+  std::array<Rivals, 2> replays = {Rivals(1), Rivals(1)};
+  filter::XdpFilter ipv4(sizes);
+  filter::XdpFilter ipv6(sizes);
+  Ipv6Workload counterpart(secret_number());
+  workload.fill(ipv4.tables());
+  counterpart.fill(ipv6.tables());
+  const std::array floods = {workload.flood(kMissionMix), counterpart.flood(kMissionMix)};
+  for (const size_t family : {0, 1}) {
+    replays[family].load(floods[family].frames);
+    check_singly((family == 0 ? ipv4 : ipv6).program(), floods[family]);
+  }
+  const auto churn = keep_changing([&](auto changes) { commit(ipv4.tables(), changes); });
+  const auto ipv6_churn = keep_changing([&](auto changes) { commit(ipv6.tables(), changes); }, true);
+  const auto costs = compare({net_cost("IPv4", replays[0], ipv4, floods[0].answers),
+                              net_cost("IPv6", replays[1], ipv6, floods[1].answers)},
+                             "ns", kRoundsForSmallCosts);
+  figures.at_most("filter in XDP, mission mix, IPv6 as a multiple of IPv4", costs[1] / costs[0], 1.5);
 }
 
 void measure_programs(Workload& workload, Figures& figures) {

@@ -19,7 +19,7 @@ SEAWALL_MAP(progress, BPF_MAP_TYPE_ARRAY, 1, 0, 4, sizeof(Replay));
 SEAWALL_MAP(subject, BPF_MAP_TYPE_PROG_ARRAY, 1, 0, 4, 4);
 SEAWALL_MAP(actions, BPF_MAP_TYPE_PERCPU_ARRAY, 1, 0, 4, sizeof(Actions));
 SEAWALL_MAP(trie, BPF_MAP_TYPE_LPM_TRIE, 1'250'000, BPF_F_NO_PREALLOC, sizeof(TrieKey), 4);
-SEAWALL_MAP(flows, BPF_MAP_TYPE_HASH, 1, 0, sizeof(packet::Flow), 4);
+SEAWALL_MAP(flows, BPF_MAP_TYPE_HASH, 1, 0, sizeof(packet::Ipv4Flow), 4);
 }
 
 namespace {
@@ -33,7 +33,7 @@ int counted(int action) {
 template <class Judge>
 int run(xdp_md* context, Judge judge) {
   const Frame frame = first_buffer(context);
-  Inspection seen;
+  Inspection<uint32_t> seen;
   inspect(XdpMemory{context}, frame, seen);
   return counted(judge(frame, seen));
 }
@@ -42,7 +42,7 @@ bool trie_blocks(uint32_t source) {
   return bpf::lookup<uint32_t>(&trie, TrieKey{32, packet::swap_network(source)}) != nullptr;
 }
 
-int answer_with_kernel_cookie(xdp_md* context, const Frame& frame, const Inspection& seen) {
+int answer_with_kernel_cookie(xdp_md* context, const Frame& frame, const Inspection<uint32_t>& seen) {
   constexpr uint64_t kLongestTcpHeader = 40;  // in the workloads
   auto* ip = frame.at<packet::Ipv4Header>(header_offset(seen.ip_offset));
   auto* tcp = frame.at<uint8_t[kLongestTcpHeader - 8]>(header_offset(seen.transport_offset));
@@ -58,7 +58,7 @@ int answer_with_kernel_cookie(xdp_md* context, const Frame& frame, const Inspect
                                                                                                : XDP_TX;
 }
 
-bool bears_kernel_cookie(const Frame& frame, const Inspection& seen) {
+bool bears_kernel_cookie(const Frame& frame, const Inspection<uint32_t>& seen) {
   auto* ip = frame.at<packet::Ipv4Header>(header_offset(seen.ip_offset));
   auto* tcp = frame.at<packet::TcpHeader>(header_offset(seen.transport_offset));
   return ip != nullptr && tcp != nullptr && bpf::call<BPF_FUNC_tcp_raw_check_syncookie_ipv4>(ip, tcp) == 0;
@@ -102,7 +102,7 @@ PROGRAM(one_read) {
 
 /// The usual way: the kernel's trie, hash map and cookies. It has no limits, lease or versions.
 PROGRAM(usual_filter) {
-  return run(context, [context](const Frame& frame, const Inspection& seen) -> int {
+  return run(context, [context](const Frame& frame, const Inspection<uint32_t>& seen) -> int {
     if (seen.verdict == Verdict::syn_answered) {
       return trie_blocks(seen.source) ? XDP_DROP : answer_with_kernel_cookie(context, frame, seen);
     }
@@ -114,14 +114,14 @@ PROGRAM(usual_filter) {
 }
 
 PROGRAM(kernel_cookies) {
-  return run(context, [context](const Frame& frame, const Inspection& seen) -> int {
+  return run(context, [context](const Frame& frame, const Inspection<uint32_t>& seen) -> int {
     return seen.verdict == Verdict::syn_answered ? answer_with_kernel_cookie(context, frame, seen) : XDP_DROP;
   });
 }
 
 /// The same program with our cookie.
 PROGRAM(our_cookies) {
-  return run(context, [context](const Frame& frame, const Inspection& seen) -> int {
+  return run(context, [context](const Frame& frame, const Inspection<uint32_t>& seen) -> int {
     if (seen.verdict != Verdict::syn_answered) return XDP_DROP;
     return answer_syn(XdpMemory{context}, frame, seen, seen.verdict, 0) == 0 ? XDP_DROP : XDP_TX;
   });

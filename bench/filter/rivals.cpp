@@ -45,8 +45,10 @@ void Rivals::change_trie(std::span<const rules::Change> changes) const {
 
 void Rivals::add_flows(const std::vector<packet::Flow>& flows) const {
   const std::vector<uint32_t> values(flows.size());
+  std::vector<packet::Ipv4Flow> keys(flows.size());
+  std::ranges::transform(flows, keys.begin(), packet::narrow);
   uint32_t count = flows.size();
-  check_errno(bpf_map_update_batch(object_.map("flows"), flows.data(), values.data(), &count, nullptr),
+  check_errno(bpf_map_update_batch(object_.map("flows"), keys.data(), values.data(), &count, nullptr),
               "fill the kernel's hash map");
 }
 

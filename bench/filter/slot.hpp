@@ -7,7 +7,7 @@ namespace seawall::bench {
 
 /// One frame of a workload. No filter reads a payload, so the frames are all short.
 struct Slot {
-  static constexpr uint32_t kRoom = 80;
+  static constexpr uint32_t kRoom = 96;
 
   uint8_t bytes[kRoom];
   uint64_t size;

@@ -50,24 +50,32 @@ bool Workload::is_blocked(uint32_t source) const {
   return false;
 }
 
-Flood Workload::flood(Mix mix, bool with_rules) {
+Flood make_flood(Random& random, Mix mix, const std::function<packet::Flow()>& draw_flow,
+                 const std::function<bool(const packet::Flow&)>& is_blocked) {
   Flood flood;
   for (uint32_t i = 0; i < kFrames; ++i) {
-    const packet::Flow flow = {draw_source(random_), example::kService, static_cast<uint16_t>(random_()),
-                               443};
-    const double draw = random_.uniform();
+    const packet::Flow flow = draw_flow();
+    const double draw = random.uniform();
     const bool is_syn = draw < mix.syn;
     packet::TcpPacket tcp =
-        is_syn ? example::syn(flow, random_.chance(0.7) ? example::kLinuxOptions : example::kWindowsOptions)
+        is_syn ? example::syn(flow, random.chance(0.7) ? example::kLinuxOptions : example::kWindowsOptions)
                : example::segment(flow);
-    tcp.sequence = random_();
-    tcp.acknowledgement = is_syn ? 0 : random_();
+    tcp.sequence = random();
+    tcp.acknowledgement = is_syn ? 0 : random();
     flood.frames.push_back(slot_of(example::framed(
         draw < mix.syn + mix.ack ? build_tcp(tcp) : build_udp(tcp.ip, 53, tcp.source_port, Bytes(32)))));
-    flood.is_answered.push_back(is_syn && !(with_rules && is_blocked(flow.client.v4())));
+    flood.is_answered.push_back(is_syn && !is_blocked(flow));
     flood.answers += flood.is_answered.back() ? 1 : 0;
   }
   return flood;
+}
+
+Flood Workload::flood(Mix mix, bool with_rules) {
+  const auto draw_flow = [this]() -> packet::Flow {
+    return {draw_source(random_), example::kService, static_cast<uint16_t>(random_()), 443};
+  };
+  return make_flood(random_, mix, draw_flow,
+                    [&](const packet::Flow& flow) { return with_rules && is_blocked(flow.client.v4()); });
 }
 
 void Workload::open(filter::Tables& tables) {
@@ -80,7 +88,7 @@ void Workload::open(filter::Tables& tables) {
     tables.set_keys(gateway, example::kKeys);
     doors.push_back({gateway, 1});
   }
-  tables.set_doors(example::service(), doors, 0);
+  for (const Endpoint& endpoint : mesh.endpoints()) tables.set_doors(endpoint, doors, 0);
   tables.alive_until(Instant::max());
   tables.serve_until(Instant::max());
 }
@@ -95,14 +103,17 @@ std::span<const rules::Change> Churn::next(size_t changes) {
   std::erase_if(version_, [](const rules::Change& change) { return change.remove; });
   for (rules::Change& change : version_) change.remove = true;
   for (size_t i = 0; i < changes / 2; ++i) {
-    version_.push_back({{{Prefix(IpAddress::from_v4(draw_source(random_) - 1), 32)}}});
+    const IpAddress source =
+        ip_address_of(is_ipv6_ ? packet::Address(uint64_t{0x2a0} << 52 | random_() >> 12, random_())
+                               : draw_source(random_) - 1);
+    version_.push_back({{{Prefix(source, source.bit_count())}}});
   }
   return version_;
 }
 
-std::jthread keep_changing(std::function<void(std::span<const rules::Change>)> apply) {
-  return std::jthread([apply = std::move(apply)](const std::stop_token& stop) {
-    Churn churn;
+std::jthread keep_changing(std::function<void(std::span<const rules::Change>)> apply, bool is_ipv6) {
+  return std::jthread([apply = std::move(apply), is_ipv6](const std::stop_token& stop) {
+    Churn churn(is_ipv6);
     for (Instant due = Clock::now(); !stop.stop_requested(); std::this_thread::sleep_until(due += 50ms)) {
       apply(churn.next(2500));
     }

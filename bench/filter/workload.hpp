@@ -29,6 +29,9 @@ struct Flood {
   uint64_t answers = 0;
 };
 
+Flood make_flood(Random& random, Mix mix, const std::function<packet::Flow()>& draw_flow,
+                 const std::function<bool(const packet::Flow&)>& is_blocked);
+
 class Workload {
  public:
   /// Half the rules are /24s, 40% are single addresses, and the others lie between /16 and /31.
@@ -61,15 +64,18 @@ Slot slot_of(const Bytes& frame);
 /// Versions of rule changes, which add and remove even single addresses and so change no flood frame's fate.
 class Churn {
  public:
+  explicit Churn(bool is_ipv6 = false) : is_ipv6_(is_ipv6) {}
+
   std::span<const rules::Change> next(size_t changes);
 
  private:
+  bool is_ipv6_;
   Random random_{1, "churn"};
   std::vector<rules::Change> version_;
 };
 
 /// Calls `apply` from another thread with 50,000 changes a second, in 20 versions.
-std::jthread keep_changing(std::function<void(std::span<const rules::Change>)> apply);
+std::jthread keep_changing(std::function<void(std::span<const rules::Change>)> apply, bool is_ipv6 = false);
 void commit(filter::Tables& tables, std::span<const rules::Change> changes);
 
 }  // namespace seawall::bench

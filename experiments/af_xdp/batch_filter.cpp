@@ -17,7 +17,7 @@ struct alignas(64) Lanes {
 
 struct BatchFilter::Workspace {
   Lanes lanes;
-  std::array<Inspection, kBatch> seen;
+  std::array<Inspection<uint32_t>, kBatch> seen;
   std::array<Judgement, kBatch> results;
   std::array<GatewaySlot, kBatch> gateways;
 };
@@ -75,7 +75,7 @@ class Batch {
     const bool counts_all = rules_in_force(memory_.state()).has(RulesWord::kAnyCountRule);
     for (const size_t i : others) {
       conclude(i, seen(i).verdict);
-      unusual.add_if(counts_all || !is_dropped(seen(i).verdict), i);
+      unusual.add_if(counts_all || seen(i).is_other_family || !is_dropped(seen(i).verdict), i);
     }
 
     Queue clear(rooms[5]), blocked(rooms[6]), hard_syns(rooms[7]);
@@ -169,6 +169,10 @@ class Batch {
 
   void judge(const Queue& queue, Queue& accepted) {
     for (const size_t i : queue) {
+      if (seen(i).is_other_family) {  // IPv6 is not batched
+        space_.results[i] = judge_frame(memory_, frames_[i]);
+        continue;
+      }
       const Frame view = frame(i);
       const Decision decision = Judge(memory_, view, seen(i)).decide();
       Judgement& result = conclude(i, decision.verdict);
@@ -219,8 +223,10 @@ class Batch {
   }
 
   [[nodiscard]] Frame frame(size_t i) const { return frame_of(frames_[i]); }
-  [[nodiscard]] const Inspection& seen(size_t i) const { return space_.seen[i]; }
-  [[nodiscard]] uint64_t flow_of(size_t i) const { return flow_entry(seen(i).flow, seen(i).service_index); }
+  [[nodiscard]] const Inspection<uint32_t>& seen(size_t i) const { return space_.seen[i]; }
+  [[nodiscard]] uint64_t flow_of(size_t i) const {
+    return flow_entry(geometry(), seen(i).flow, seen(i).service_index);
+  }
   [[nodiscard]] const Geometry& geometry() const { return memory_.state().geometry; }
 
   Memory memory_;

@@ -9,7 +9,7 @@ constexpr size_t kSamplesAfterLoss = 90;
 constexpr size_t kMostListed = 100;
 
 /// The filter's verdicts that an attack causes, with their vectors. SYNs are worked out apart.
-constexpr std::array<std::pair<const char*, const char*>, 15> kVectorOfVerdict = {{
+constexpr std::array<std::pair<const char*, const char*>, 16> kVectorOfVerdict = {{
     {"syn_limit", "syn"},
     {"unknown_flow", "stray_tcp"},
     {"bad_flags", "stray_tcp"},
@@ -17,6 +17,7 @@ constexpr std::array<std::pair<const char*, const char*>, 15> kVectorOfVerdict =
     {"wrong_protocol", "not_tcp"},
     {"fragment", "fragments"},
     {"malformed", "malformed"},
+    {"extension_header", "malformed"},
     {"bad_source", "malformed"},
     {"not_for_us", "malformed"},
     {"rule_drop", "blocked"},

@@ -62,7 +62,7 @@ void CleanQueue::deliver(const Record& record, ByteView frame) {
   }
   ++packets_delivered_;
   (*handler_)({.ip = frame.subspan(record.ip_offset),
-               .flow = widen(record.flow),
+               .flow = record.flow,
                .link = record.link,
                .verdict = record.verdict,
                .header = frame.first(record.ip_offset),

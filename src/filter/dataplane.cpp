@@ -94,6 +94,10 @@ void Dataplane::reconfigure(const config::MeshConfig& mesh, const config::Machin
   parts_->vouch(Clock::now());
 }
 
+bool Dataplane::lacks_ipv6() const {
+  return parts_->tables.lacks_ipv6();
+}
+
 void Dataplane::share_limits(size_t machines) {
   parts_->tables.share_limits(machines);
 }

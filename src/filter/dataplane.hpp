@@ -32,7 +32,7 @@ namespace seawall::filter {
 
 /// A packet that passed the filter.
 struct CleanPacket {
-  ByteView ip;        ///< The IPv4 packet as it arrived, without padding. Valid during the call.
+  ByteView ip;        ///< The IP packet as it arrived, without padding. Valid during the call.
   packet::Flow flow;  ///< For Verdict::too_big, the flow that the ICMP error quotes.
   LinkIndex link = 0;
   /// `handshake`: it bears a valid cookie, Cookie(acknowledgement - 1), whether or not its flow is known.
@@ -69,6 +69,8 @@ class Dataplane {
   void check(const config::MeshConfig& mesh, const config::Machine& site) const;
   /// Takes new services, neighbours, members and limits. The sizes of the tables stay.
   void reconfigure(const config::MeshConfig& mesh, const config::Machine& site);
+  /// Whether IPv6 was configured after the tables were made. Only a new Dataplane can serve it.
+  [[nodiscard]] bool lacks_ipv6() const;
   /// The site's limits are divided among this many machines. After a (re)configuration, among all of them.
   void share_limits(size_t machines);
 
@@ -105,7 +107,7 @@ class Dataplane {
   /// instead, if there are any.
   void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share = 0,
                  std::span<const Door> for_regulars = {});
-  /// IPv4 only.
+  /// An IPv6 prefix counts as a /64 at the longest.
   void set_regulars(std::span<const Prefix> regulars);
   /// SYNs to a service get no answer at all until the next set_doors(). This is how it starts.
   void fall_silent(const Endpoint& service);

@@ -16,7 +16,9 @@ struct PolicyMemory {
 };
 
 Bytes build_packet(const rules::PacketFacts& facts, const IpAddress& destination) {
-  packet::Ip ip{.source = facts.source.v4(), .destination = destination.v4(), .ttl = facts.ttl};
+  packet::Ip ip{.source = packet::address_of(facts.source),
+                .destination = packet::address_of(destination),
+                .ttl = facts.ttl};
   if (facts.is_fragment) ip.fragment = packet::kMoreFragments;
   if (facts.protocol != rules::kTcp)
     return packet::build_ip(ip, facts.protocol, Bytes(sizeof(packet::UdpHeader)));
@@ -29,18 +31,22 @@ Bytes build_packet(const rules::PacketFacts& facts, const IpAddress& destination
 }  // namespace
 
 Verdict header_verdict(const config::MeshConfig& mesh, const rules::PacketFacts& facts) {
-  if (!facts.source.is_v4()) return Verdict::not_for_us;
-  std::vector<Endpoint> services;
-  services.reserve(mesh.services.size());
-  for (const config::Service& service : mesh.services) services.push_back(service.endpoint);
+  const std::vector<Endpoint> all = mesh.endpoints();
+  std::vector<Endpoint> services = all;
+  std::erase_if(services, [&](const Endpoint& one) { return one.address.is_v4() != facts.source.is_v4(); });
+  if (services.empty()) return Verdict::not_for_us;
   const auto open = std::ranges::find(services, facts.destination_port, &Endpoint::port);
   const IpAddress destination = (open != services.end() ? *open : services.front()).address;
 
-  const PolicyMemory memory{make_policy(mesh, config::Machine(), services, kMaxForwardedBytes)};
+  const PolicyMemory memory{make_policy(mesh, config::Machine(), all, kMaxForwardedBytes)};
   Bytes frame = packet::build_frame({}, build_packet(facts, destination));
-  Inspection seen;
-  inspect(memory, {frame.data(), frame.data() + frame.size()}, seen);
-  return seen.verdict;
+  const Frame view = {frame.data(), frame.data() + frame.size()};
+  Inspection<uint32_t> seen;
+  inspect(memory, view, seen);
+  if (!seen.is_other_family) return seen.verdict;
+  Inspection<Address> ipv6;
+  inspect(memory, view, seen.ip_offset, ipv6);
+  return ipv6.verdict;
 }
 
 }  // namespace seawall::filter

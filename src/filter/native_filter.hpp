@@ -12,6 +12,9 @@ struct Judgement {
   ByteView output;    ///< Within the frame: the answer's frame, or the IP packet to forward.
 };
 
+/// All three stages. `memory` has its time.
+Judgement judge_frame(const Memory& memory, std::span<uint8_t> frame);
+
 class NativeFilter {
  public:
   explicit NativeFilter(const TableSizes& sizes);

@@ -20,6 +20,7 @@ enum class Verdict : uint8_t {
   not_for_us,
   bad_source,
   fragment,
+  extension_header,
   wrong_protocol,
   closed_port,
   bad_flags,

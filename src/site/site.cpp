@@ -122,7 +122,8 @@ class Site {
   void make_room_for_rules() {
     if (understudy_ || is_making_way_) return;
     try {
-      if (carrier_.rule_room().take_wish_for_restart()) begin_handover();
+      if (carrier_.rule_room().take_wish_for_restart() || std::exchange(wants_ipv6_tables_, false))
+        begin_handover();
     } catch (const Error& refusal) {
       spdlog::error("{}", refusal.what());
     }
@@ -157,7 +158,11 @@ class Site {
       carrier_.dataplane().check(node_.config(), carrier_.self());
       announce::check_passwords(carrier_.self());
     });
-    node_.on_reload([this] { carrier_.dataplane().reconfigure(node_.config(), carrier_.self()); });
+    node_.on_reload([this] {
+      carrier_.dataplane().reconfigure(node_.config(), carrier_.self());
+      wants_ipv6_tables_ = carrier_.dataplane().lacks_ipv6();
+      if (wants_ipv6_tables_) spdlog::info("restarting to make the filter's tables for IPv6");
+    });
     node_.on_reload([this] {
       announcer_.reconfigure();
       carrier_.forwarding().update(carrier_.self(), announcer_.sessions());
@@ -241,6 +246,7 @@ class Site {
     });
     node_.add_needs([this] { return announcer_.needs(); });
     node_.add_need("the end of its restart", [this] { return understudy_ == nullptr; });
+    node_.add_need("a restart, to serve IPv6", [this] { return !carrier_.dataplane().lacks_ipv6(); });
     node_.add_need("a restart that succeeds", [this] { return handover_error_.empty(); });
     node_.add_status("flows", [this] { return carrier_.tunnels().status(); });
     node_.add_status("bgp", [this] {
@@ -287,6 +293,7 @@ class Site {
   Timer dismissal_{node_.loop(), [this](Instant) { dismiss_understudy(); }};
   bool holding_ = false;
   bool is_short_of_cpu_ = false;
+  bool wants_ipv6_tables_ = false;
   bool is_successor_ = false;
   bool is_making_way_ = false;
   std::string handover_error_;

@@ -37,15 +37,20 @@ void prepare(std::span<Rig> rigs) {
   for (Rig& rig : rigs) {
     rig.configure(unlimited);
     rig.tables().add_flow(kFlow);
-    rig.apply({rule_on("198.51.100.0/30", rules::Action::drop),
+    rig.tables().add_flow(kFlow6);
+    rig.apply({rule_on("3fff:1:2:3::/126", rules::Action::drop),
+               rule_on("3fff::/20", rules::Action::drop, {.ttl = {0, 11}}),
+               rule_on("198.51.100.0/30", rules::Action::drop),
                rule_on("198.0.0.0/8", rules::Action::drop, {.ttl = {0, 11}})});
   }
 }
 
 std::vector<Bytes> seed_frames() {
-  return {framed(syn()),        framed(packet::build_tcp(syn(kFlow, kWindowsOptions)), {1, 2}),
-          framed(final_ack()),  framed(segment(kFlow)),
-          too_big_about(kFlow), framed(syn({kClient, kHost, 1, 22}))};
+  return {framed(syn()),           framed(packet::build_tcp(syn(kFlow, kWindowsOptions)), {1, 2}),
+          framed(final_ack()),     framed(segment(kFlow)),
+          too_big_about(kFlow),    framed(syn({kClient, kHost, 1, 22})),
+          framed(syn(kFlow6)),     framed(final_ack(kFlow6)),
+          framed(segment(kFlow6)), too_big_about(kFlow6)};
 }
 
 TEST(Engines, AgreeOnMutatedFrames) {
@@ -54,7 +59,7 @@ TEST(Engines, AgreeOnMutatedFrames) {
   const std::vector<Bytes> seeds = seed_frames();
   Random random(1);
   std::set<Verdict> seen;
-  for (int i = 0; i < 50'000; ++i) {
+  for (int i = 0; i < 85'000; ++i) {
     const Bytes frame = mutated(seeds[i % seeds.size()], random);
     const Fate native = rigs[0].send(frame);
     const Fate kernel = rigs[1].send(frame);

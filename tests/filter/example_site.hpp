@@ -1,4 +1,4 @@
-// One small site with one service and one gateway, and the frames that its clients send.
+// One small site with one service on both families and one gateway, and the frames that its clients send.
 #pragma once
 
 #include "base/time.hpp"
@@ -14,6 +14,9 @@ constexpr uint32_t kHost = 0xc0000201;       // 192.0.2.1
 constexpr uint32_t kNeighbour = 0xc0000202;  // 192.0.2.2
 constexpr uint32_t kGateway = 0x0a000005;    // 10.0.0.5
 constexpr packet::Flow kFlow = {kClient, kService, 40000, 443};
+constexpr packet::Address kService6 = {0x20010db8ffff0000, 1};
+constexpr packet::Address kClient6 = {0x3fff000100020003, 7};
+constexpr packet::Flow kFlow6 = {kClient6, kService6, 40000, 443};
 constexpr packet::Mac kHostMac = {{2, 0, 0, 0, 0, 1}};
 constexpr packet::Mac kNeighbourMac = {{2, 0, 0, 0, 0, 2}};
 constexpr size_t kMaxPacketBytes = 1380;
@@ -27,10 +30,14 @@ inline Endpoint service() {
   return {IpAddress::from_v4(kService), 443};
 }
 
+inline Endpoint service6() {
+  return {ip_address_of(kService6), 443};
+}
+
 inline config::MeshConfig mesh() {
   config::MeshConfig mesh;
-  mesh.prefixes = {*Prefix::parse("203.0.113.0/24")};
-  mesh.services = {{.name = "api", .endpoint = service()}};
+  mesh.prefixes = {*Prefix::parse("203.0.113.0/24"), *Prefix::parse("2001:db8:ffff::/48")};
+  mesh.services = {{.name = "api", .endpoint = service(), .second_address = service6().address}};
   mesh.sites.emplace_back().machines.emplace_back().neighbours = {
       {.name = "transit", .address = IpAddress::from_v4(kNeighbour), .interface = "up0"}};
   mesh.origins.emplace_back().gateways.emplace_back().address = IpAddress::from_v4(kGateway);
@@ -42,11 +49,12 @@ inline config::MeshConfig mesh() {
 template <class Filter>
 void open(Filter& filter) {
   filter.set_keys(kSlot, kKeys);
-  filter.set_doors(service(), std::array{Door{kSlot, 1}}, 0);
+  for (const Endpoint& endpoint : {service(), service6()})
+    filter.set_doors(endpoint, std::array{Door{kSlot, 1}}, 0);
   filter.serve_until(Instant::max());
 }
 
-inline Bytes framed(ByteView ip, std::vector<uint16_t> vlans = {}, uint16_t type = packet::kEtherIpv4) {
+inline Bytes framed(ByteView ip, std::vector<uint16_t> vlans = {}, uint16_t type = 0) {
   return packet::build_frame({kHostMac, kNeighbourMac, std::move(vlans), type}, ip);
 }
 
@@ -82,7 +90,8 @@ inline Bytes too_big_about(const packet::Flow& flow) {
   const Bytes reply = packet::build_tcp({.ip = {flow.service, flow.client},
                                          .source_port = flow.service_port,
                                          .destination_port = flow.client_port});
-  return framed(packet::build_too_big({.source = 0x64400001, .destination = flow.service}, 1280, reply));
+  const packet::Address router = flow.service.is_v4() ? 0x64400001 : packet::Address(0x3fff000900000000, 1);
+  return framed(packet::build_too_big({.source = router, .destination = flow.service}, 1280, reply));
 }
 
 }  // namespace seawall::filter::example

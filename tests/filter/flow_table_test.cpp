@@ -23,11 +23,11 @@ TEST(FlowTable, HoldsItsWholeCapacityThroughChurnAndThenRefuses) {
   EXPECT_FALSE(tables.add_flow(flow_number(0)));
   EXPECT_TRUE(tables.add_flow(flow_number(kFlows)));
   for (uint32_t i = 0; i < kFlows + kReplaced; ++i) {
-    ASSERT_EQ(holds_flow(tables.memory(), flow_entry(narrow(flow_number(i)), 0)), i >= kReplaced) << i;
+    ASSERT_EQ(holds_flow(tables.memory(), flow_entry({}, narrow(flow_number(i)), 0)), i >= kReplaced) << i;
   }
   uint32_t ghosts = 0;
   for (uint32_t i = 0; i < kReplaced; ++i)
-    ghosts += may_hold_flow(tables.memory(), flow_entry(narrow(flow_number(i)), 0)) ? 1 : 0;
+    ghosts += may_hold_flow(tables.memory(), flow_entry({}, narrow(flow_number(i)), 0)) ? 1 : 0;
   EXPECT_LT(ghosts, kReplaced / 10);
 }
 
@@ -43,7 +43,7 @@ TEST(FlowTable, DoubledHoldsTwiceAsManyBehindTheSameSketches) {
   for (uint32_t i = 0; i < kFlows; ++i) tables.remove_flow(flow_number(i));
   uint32_t ghosts = 0;
   for (uint32_t i = 0; i < 2 * kFlows; ++i) {
-    const uint64_t entry = flow_entry(narrow(flow_number(i)), 0);
+    const uint64_t entry = flow_entry({}, narrow(flow_number(i)), 0);
     ASSERT_EQ(holds_flow(tables.memory(), entry), i >= kFlows) << i;
     ghosts += i < kFlows && may_hold_flow(tables.memory(), entry) ? 1 : 0;
   }

@@ -19,7 +19,7 @@ Fate answered(Verdict verdict, ByteView frame) {
 }  // namespace
 
 Rig::Rig(Engine engine, rules::Capacity capacity) {
-  const TableSizes sizes = {.flows = example::mesh().filter.flows, .rules = capacity};
+  const TableSizes sizes = {.flows = example::mesh().filter.flows, .rules = capacity, .ipv6 = true};
   if (engine == Engine::native) {
     native_ = std::make_unique<NativeFilter>(sizes);
   } else {

@@ -19,7 +19,7 @@ constexpr rules::Capacity kSmall = {.rules = 120, .detailed_rules = 50};
 /// Draws rules and packets from so few values that they overlap all the time.
 class Draws {
  public:
-  explicit Draws(uint64_t seed) : random_(seed) {}
+  Draws(uint64_t seed, double ipv6_share) : random_(seed), ipv6_share_(ipv6_share) {}
 
   Change change(const rules::ReferenceMatcher& present) {
     Change change;
@@ -27,7 +27,8 @@ class Draws {
       change.rule.match = std::next(present.rules().begin(), random_.below(present.rules().size()))->first;
       change.remove = random_.chance(0.8);
     } else {
-      change.rule.match = {Prefix(IpAddress::from_v4(address()), random_.below(33)), conditions()};
+      const IpAddress source = ip_address_of(address());
+      change.rule.match = {Prefix(source, random_.below(source.bit_count() + 1)), conditions()};
       change.remove = random_.chance(0.05);
     }
     change.rule.action = pick({Action::allow, Action::drop, Action::limit, Action::count, Action::count});
@@ -37,9 +38,10 @@ class Draws {
 
   std::pair<rules::PacketFacts, Bytes> packet() {
     const Bytes payload(pick({0, 100}));
-    packet::TcpPacket tcp =
-        segment({address(), kService, pick<uint16_t>({53, 1000}), pick<uint16_t>({443, 443, 80})},
-                pick({packet::kSyn, packet::kSyn, packet::kAck}));
+    const Address source = address();
+    packet::TcpPacket tcp = segment({source, source.is_v4() ? kService : kService6,
+                                     pick<uint16_t>({53, 1000}), pick<uint16_t>({443, 443, 80})},
+                                    pick({packet::kSyn, packet::kSyn, packet::kAck}));
     tcp.ip.ttl = pick({10, 64});
     tcp.ip.fragment = pick<uint16_t>({0, 0, 0, 0, packet::kMoreFragments, 50});
     tcp.payload = payload;
@@ -60,7 +62,14 @@ class Draws {
     return values.begin()[random_.below(values.size())];
   }
 
-  uint32_t address() {
+  Address address() {
+    if (ipv6_share_ > 0 && random_.chance(ipv6_share_)) {
+      Address address =
+          pick({kClient6, Address(0x2a00000000000000, 0), Address(0xfdffffffffffffff, ~uint64_t{0})});
+      while (random_.chance(0.6))
+        (random_.chance(0.5) ? address.high : address.low) ^= uint64_t{1} << random_.below(56);
+      return address;
+    }
     uint32_t address = pick({0x0a000000U, 0xc6336407U, 0xf7fffffeU});
     while (random_.chance(0.6)) address ^= 1U << random_.below(24);
     return address;
@@ -97,6 +106,7 @@ class Draws {
   }
 
   Random random_;
+  double ipv6_share_;
 };
 
 /// Small tables fill up, and larger ones grow and shrink.
@@ -146,10 +156,14 @@ void expect_agreement(Rig& rig, const rules::ReferenceMatcher& reference, Draws&
 
   // A verdict does not tell an allow from no rule, or one limit from another.
   auto [facts, frame] = draws.packet();
-  Inspection seen;
+  Inspection<uint32_t> seen;
   inspect(rig.tables().memory(), frame_of(frame), seen);
-  const Decider decider =
-      find_decider(rig.tables().memory(), seen.source, [&] { return facts_of(frame_of(frame), seen); });
+  Inspection<Address> ipv6;
+  inspect(rig.tables().memory(), frame_of(frame), seen.ip_offset, ipv6);
+  const auto decider_of = [&](const auto& one) {
+    return find_decider(rig.tables().memory(), one.source, [&] { return facts_of(frame_of(frame), one); });
+  };
+  const Decider decider = seen.is_other_family ? decider_of(ipv6) : decider_of(seen);
   const auto expected = reference.judge(facts).decided_by;
   ASSERT_EQ(ruling_of(decider), expected ? ruling_for(expected->action) : Ruling::none);
   ASSERT_EQ(decider >> 32, expected ? expected->rate_pps : 0);
@@ -160,11 +174,11 @@ ON_BOTH_ENGINES(RuleTables);
 
 TEST_P(RuleTables, AgreeWithTheReferenceThroughAnyChanges) {
   int refusals = 0;
-  for (uint64_t seed = 1; seed <= 6; ++seed) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
     Rig small(GetParam(), capacity_for(seed));
     RuleWriter& writer = small.tables().rules();
-    Draws draws(seed);
+    Draws draws(seed, seed <= 6 ? 0 : seed <= 8 ? 0.5 : 1);
     rules::ReferenceMatcher in_force;
     for (uint64_t version = 1; version <= 200; ++version) {
       rules::ReferenceMatcher next = in_force;
@@ -201,9 +215,9 @@ TEST_P(RuleTables, ApplyToEstablishedFlowsAndHandshakes) {
 }
 
 // Each version drops the client by a rule of another length, so a packet that saw two would get through.
-TEST_P(RuleTables, NoPacketSeesHalfAVersion) {
-  const auto rule_of = [](uint64_t version, bool remove) {
-    const Prefix source(IpAddress::from_v4(kClient), static_cast<int>(version * 7 % 33));
+void expect_whole_versions(Rig& rig, const packet::Flow& flow) {
+  const auto rule_of = [client = ip_address_of(flow.client)](uint64_t version, bool remove) {
+    const Prefix source(client, static_cast<int>(version * 7 % (client.bit_count() + 1)));
     return Change{{{source, {.ttl = {0, static_cast<uint8_t>(255 - version % 2)}}}, Action::drop}, remove};
   };
   rig.apply({rule_of(0, false)});
@@ -214,10 +228,18 @@ TEST_P(RuleTables, NoPacketSeesHalfAVersion) {
       rig.apply({rule_of(versions, true), rule_of(versions + 1, false)});
     }
   });
-  const Bytes frame = framed(syn());
+  const Bytes frame = framed(syn(flow));
   for (int packets = 0; packets < 50'000 || versions < 20'000; ++packets) {
     ASSERT_THAT(rig.verdict(frame), testing::AnyOf(Verdict::rule_drop, Verdict::rules_busy));
   }
+}
+
+TEST_P(RuleTables, NoPacketSeesHalfAVersion) {
+  expect_whole_versions(rig, kFlow);
+}
+
+TEST_P(RuleTables, NoIpv6PacketSeesHalfAVersion) {
+  expect_whole_versions(rig, kFlow6);
 }
 
 TEST(RuleCapacity, AFullTableCanBeReplacedInOneVersionWithAddsFirst) {

@@ -16,7 +16,7 @@ void require(bool condition) {
 }
 
 NativeFilter& example_filter() {
-  static NativeFilter filter({.flows = 100, .rules = {100, 100}});
+  static NativeFilter filter({.flows = 100, .rules = {100, 100}, .ipv6 = true});
   static const bool ready = [] {
     Tables& tables = filter.tables();
     const config::MeshConfig mesh = example::mesh();
@@ -24,13 +24,15 @@ NativeFilter& example_filter() {
     example::open(tables);
     tables.alive_until(Instant::max());
     const Prefix everyone = *Prefix::parse("0.0.0.0/0");
-    tables.rules().stage(std::array<rules::Change, 3>{{
+    tables.rules().stage(std::array<rules::Change, 5>{{
+        {{{*Prefix::parse("::/0"), {.source_port = {0, 53}}}, rules::Action::count}},
+        {{{*Prefix::parse("3fff:1::/33"), {.ttl = {0, 9}}}, rules::Action::drop}},
         {{{everyone, {.source_port = {0, 53}}}, rules::Action::count}},
         {{{*Prefix::parse("128.0.0.0/2"), {.ttl = {0, 9}}}, rules::Action::drop}},
         {{{*Prefix::parse("198.51.0.0/17"), {.length = {100, 200}}}, rules::Action::limit, 10}},
     }});
     tables.rules().commit({1});
-    return tables.add_flow(example::kFlow);
+    return tables.add_flow(example::kFlow) && tables.add_flow(example::kFlow6);
   }();
   require(ready);
   return filter;
@@ -78,8 +80,12 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   judge(input);
 
   // Laid over good frames, short inputs reach past the checks of addresses and cookies.
-  static const std::array kGood = {example::framed(example::syn()), example::framed(example::final_ack()),
-                                   example::too_big_about(example::kFlow)};
+  static const std::array kGood = {example::framed(example::syn()),
+                                   example::framed(example::final_ack()),
+                                   example::too_big_about(example::kFlow),
+                                   example::framed(example::syn(example::kFlow6)),
+                                   example::framed(example::final_ack(example::kFlow6)),
+                                   example::too_big_about(example::kFlow6)};
   for (Bytes frame : kGood) {
     frame.resize(std::max(frame.size(), size));
     for (size_t i = 0; i < size; ++i) frame[i] ^= data[i];

@@ -95,9 +95,10 @@ inline bool read_usual_offer(const Frame& frame, uint64_t offset, uint32_t optio
 }
 
 /// Writes an answer word by word, and sums it on the way.
+template <class AnyAddress>
 class Answer {
  public:
-  Answer(const Frame& frame, const Inspection& seen)
+  Answer(const Frame& frame, const Inspection<AnyAddress>& seen)
       : frame_(frame), seen_(seen), end_(header_offset(seen.ip_offset) + sizeof(Headers)) {}
 
   /// Each returns the length of the answer's frame, or zero if it does not fit.
@@ -121,8 +122,10 @@ class Answer {
   uint32_t refuse() { return finish(packet::kRst | packet::kAck, 0, 0); }
 
  private:
+  static constexpr uint32_t kTtl = 64;
+
   struct Headers {
-    packet::Be32 ip[5];
+    packet::Be32 ip[kIsIpv6<AnyAddress> ? 10 : 5];
     packet::Be32 tcp[5];
   };
   struct SEAWALL_ON_THE_WIRE Macs {
@@ -135,9 +138,30 @@ class Answer {
     sum_.add(word);
   }
 
+  static void put(packet::Be32& field, uint32_t word, packet::Checksum& sum) {
+    field = word;
+    sum.add(word);
+  }
+
+  static void write_ip(packet::Be32 (&words)[5], const packet::Ipv4Flow& flow, uint32_t tcp_bytes) {
+    packet::Checksum sum;
+    put(words[0], 0x45U << 24 | (sizeof(words) + tcp_bytes), sum);
+    put(words[1], packet::kDontFragment, sum);
+    put(words[3], flow.service, sum);
+    put(words[4], flow.client, sum);
+    constexpr uint32_t kTtlAndProtocol = kTtl << 24 | packet::kTcp << 16;
+    words[2] = kTtlAndProtocol | sum.add(kTtlAndProtocol).finish();
+  }
+
+  static void write_ip(packet::Be32 (&words)[10], const packet::Flow& flow, uint32_t tcp_bytes) {
+    words[0] = 6U << 28;
+    words[1] = tcp_bytes << 16 | packet::kTcp << 8 | kTtl;
+    reinterpret_cast<packet::Be128&>(words[2]) = flow.service;
+    reinterpret_cast<packet::Be128&>(words[6]) = flow.client;
+  }
+
   uint32_t finish(uint32_t flags, uint32_t sequence, uint32_t window) {
     using namespace packet;
-    constexpr uint32_t kTtl = 64;
     const uint64_t ip_offset = header_offset(seen_.ip_offset);
     auto* macs = frame_.at<Macs>(0);
     auto* headers = frame_.at<Headers>(ip_offset);
@@ -148,21 +172,9 @@ class Answer {
     macs->words[1] = came.words[2] >> 16 | came.words[0] << 16;
     macs->words[2] = came.words[0] >> 16 | came.words[1] << 16;
 
-    const Ipv4Flow& flow = seen_.flow;
-    const uint32_t ip_bytes = end_ - ip_offset;
-    const uint32_t tcp_bytes = ip_bytes - sizeof(Ipv4Header);
-    Checksum ip_sum;
-    const auto put = [](Be32& field, uint32_t word, Checksum& sum) {
-      field = word;
-      sum.add(word);
-    };
-    put(headers->ip[0], 0x45U << 24 | ip_bytes, ip_sum);
-    put(headers->ip[1], kDontFragment, ip_sum);
-    put(headers->ip[3], flow.service, ip_sum);
-    put(headers->ip[4], flow.client, ip_sum);
-    constexpr uint32_t kTtlAndProtocol = kTtl << 24 | kTcp << 16;
-    headers->ip[2] = kTtlAndProtocol | ip_sum.add(kTtlAndProtocol).finish();
-
+    const BasicFlow<AnyAddress>& flow = seen_.flow;
+    const uint32_t tcp_bytes = end_ - ip_offset - sizeof(Headers::ip);
+    write_ip(headers->ip, flow, tcp_bytes);
     put(headers->tcp[0], uint32_t{flow.service_port} << 16 | flow.client_port, sum_);
     put(headers->tcp[1], sequence, sum_);
     put(headers->tcp[2], seen_.sequence + 1, sum_);
@@ -173,23 +185,23 @@ class Answer {
   }
 
   const Frame& frame_;
-  const Inspection& seen_;
+  const Inspection<AnyAddress>& seen_;
   uint64_t end_;
   packet::Checksum sum_;
 };
 
 /// `Memory` has read_offer(frame, offset, end), for the same reason as its consult calls.
-template <class Memory>
-Offer offer_of(const Memory& memory, const Frame& frame, const Inspection& seen) {
+template <class Memory, class AnyAddress>
+Offer offer_of(const Memory& memory, const Frame& frame, const Inspection<AnyAddress>& seen) {
   const uint64_t start = header_offset(seen.transport_offset) + sizeof(packet::TcpHeader);
   if (Offer offer; read_usual_offer(frame, start, seen.option_bytes, offer)) return offer;
   return seen.option_bytes == 0 ? Offer() : memory.read_offer(frame, start, start + seen.option_bytes);
 }
 
 /// Returns the length of the answer's frame, or zero if there is none.
-template <class Memory>
-uint32_t answer_syn(const Memory& memory, const Frame& frame, const Inspection& seen, Verdict verdict,
-                    GatewaySlot gateway) {
+template <class Memory, class AnyAddress>
+uint32_t answer_syn(const Memory& memory, const Frame& frame, const Inspection<AnyAddress>& seen,
+                    Verdict verdict, GatewaySlot gateway) {
   if (verdict == Verdict::syn_refused) return Answer(frame, seen).refuse();
   const State& state = memory.state();
   const Offer offer = offer_of(memory, frame, seen);

@@ -20,8 +20,10 @@ struct Decision {
 };
 
 /// Names a flow together with the cookie that a segment of it bears.
-inline uint64_t handshake_tag(const State& state, const Inspection& seen) {
-  return scatter(state.geometry.secret, flow_entry(seen.flow, seen.service_index)) ^ seen.acknowledgement;
+template <class AnyAddress>
+uint64_t handshake_tag(const State& state, const Inspection<AnyAddress>& seen) {
+  return scatter(state.geometry.secret, flow_entry(state.geometry, seen.flow, seen.service_index)) ^
+         seen.acknowledgement;
 }
 
 /// The flow is mixed first, or a forger could choose a sequence number that gives his SYN another's hash.
@@ -33,10 +35,10 @@ inline uint64_t& recent_handshake(State& state, uint64_t tag) {
   return state.scratch.recent_handshakes[tag >> (64 - kRecentHandshakeBits)];
 }
 
-template <class Memory>
+template <class Memory, class AnyAddress>
 class Judge {
  public:
-  Judge(const Memory& memory, const Frame& frame, const Inspection& seen)
+  Judge(const Memory& memory, const Frame& frame, const Inspection<AnyAddress>& seen)
       : memory_(memory), frame_(frame), seen_(seen) {}
 
   Decision decide() {
@@ -95,7 +97,7 @@ class Judge {
     if (seen_.stranger == 0) return Verdict::host;
     // IPv4, link-local IPv6 and other IPv6 have meters apart, and so have answers. So a flood shuts out
     // neither neighbour discovery nor an operator who has logged in.
-    constexpr uint64_t kLinkLocal = 0xfe80 >> 6;
+    constexpr uint64_t kLinkLocal = inspection::kLinkLocal >> 54;
     const uint64_t first_ten_bits = seen_.stranger >> 46 & 0x3ff;
     const uint64_t family = first_ten_bits == 0 ? 0 : first_ten_bits == kLinkLocal ? 1 : 2;
     const uint64_t kind = family + (seen_.is_awaited ? 4 : 0);
@@ -132,10 +134,10 @@ class Judge {
   }
 
   [[nodiscard]] uint8_t door_for(uint64_t hash, bool is_allowed) const {
-    const uint32_t service = seen_.service_index % kMaxServices;
+    const uint32_t service = seen_.service_index % kMaxEndpoints;
     const uint32_t cell = hash >> 40 & (kDoorCells - 1);
     const uint8_t door = load(state().doors[service][cell]);
-    if (door != kDoorShut || !(is_allowed || is_regular(state(), seen_.source))) return door;
+    if (door != kDoorShut || !(is_allowed || memory_.is_regular(seen_.source))) return door;
     return load(state().regulars.doors[service][cell]);
   }
 
@@ -157,18 +159,20 @@ class Judge {
   Verdict for_segment(Verdict verdict, bool is_allowed) {
     const Policy& policy = state().policy;
     if (seen_.ip_bytes > kMaxForwardedBytes) return Verdict::oversized;
-    const auto exceeds = [&](Limit limit, uint64_t sender, Rate rate, Verdict drop) {
-      return !is_allowed && !admits(limit, sender, rate) && enforce(drop);
+    const auto exceeds = [&](Limit limit, Rate rate, Verdict drop) {
+      return !is_allowed && !admits_client(limit, rate) && enforce(drop);
     };
     const uint64_t flow = flow_key() >> 16 << 8 | seen_.service_index;
-    if (exceeds(Limit::flow, flow, policy.flow_rate, Verdict::flow_limit)) return Verdict::flow_limit;
+    if (!is_allowed && !admits(Limit::flow, flow, policy.flow_rate) && enforce(Verdict::flow_limit)) {
+      return Verdict::flow_limit;
+    }
     const Rate source_rate = {policy.source_rate.interval_ns << (load(state().source_halvings) & 15),
                               policy.source_rate.burst_ns};
-    if (exceeds(Limit::source, seen_.flow.client, source_rate, Verdict::source_limit)) {
+    if (exceeds(Limit::source, source_rate, Verdict::source_limit)) {
       return Verdict::source_limit;
     }
     if (verdict != Verdict::handshake) return verdict;
-    if (exceeds(Limit::handshakes, seen_.flow.client, policy.handshake_rate, Verdict::handshake_limit)) {
+    if (exceeds(Limit::handshakes, policy.handshake_rate, Verdict::handshake_limit)) {
       return Verdict::handshake_limit;
     }
     const uint64_t tag = handshake_tag(state(), seen_);
@@ -182,6 +186,16 @@ class Judge {
     return memory_.charge_sender(meter_key(limit, sender), rate, now_ns()) != 0;
   }
 
+  /// The narrowest is charged first, so one sender uses only its own part of the wider meters. A regular is
+  /// not held back for its provider's other customers.
+  [[nodiscard]] bool admits_client(Limit limit, Rate rate) const {
+    const AnyAddress& client = seen_.flow.client;
+    if (!admits(limit, source_of(state(), client), rate)) return false;
+    if constexpr (!kIsIpv6<AnyAddress>) return true;
+    if (!admits(limit, network_of(client), times(kSourcesInNetwork, rate))) return false;
+    return admits(limit, provider_of(client), times(kSourcesInProvider, rate)) || memory_.is_regular(client);
+  }
+
   /// Whether to go through with a drop that count-only mode would waive.
   bool enforce(Verdict drop) {
     if (state().policy.count_only == 0) return true;
@@ -189,13 +203,15 @@ class Judge {
     return false;
   }
 
-  [[nodiscard]] uint64_t flow_key() const { return flow_entry(seen_.flow, seen_.service_index); }
+  [[nodiscard]] uint64_t flow_key() const {
+    return flow_entry(state().geometry, seen_.flow, seen_.service_index);
+  }
   [[nodiscard]] uint64_t now_ns() const { return decision_.time_ns; }
   [[nodiscard]] State& state() const { return memory_.state(); }
 
   const Memory& memory_;
   const Frame& frame_;
-  const Inspection& seen_;
+  const Inspection<AnyAddress>& seen_;
   Decision decision_;
 };
 

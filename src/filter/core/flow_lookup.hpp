@@ -10,8 +10,17 @@
 namespace seawall::filter {
 
 /// The flow table's entry, which is all key.
-constexpr uint64_t flow_entry(const packet::Ipv4Flow& flow, uint32_t service_index) {
+constexpr uint64_t flow_entry(const Geometry& /*geometry*/, const packet::Ipv4Flow& flow,
+                              uint32_t service_index) {
   return uint64_t{flow.client} << 32 | uint32_t{flow.client_port} << 16 | (service_index + 1);
+}
+
+/// For IPv6 it is 63 bits of a keyed hash, and a bit that no IPv4 entry has. Among 4 million flows, one new
+/// flow in 2 million million shares another's entry.
+inline uint64_t flow_entry(const Geometry& geometry, const packet::Flow& flow, uint32_t service_index) {
+  const uint64_t rest = uint32_t{flow.client_port} << 16 | service_index;
+  const uint64_t network = scatter(geometry.secret, scatter(geometry.secret, flow.client.high) + rest);
+  return scatter(geometry.secret, network + flow.client.low) | 0x8000;
 }
 
 /// A flow's place in the sketches.

@@ -7,8 +7,15 @@
 
 namespace seawall::filter {
 
-constexpr uint32_t kMaxPrefixes = 64;
+using packet::Address;
+
+/// The filter is compiled once for each family, whose address is a uint32_t or an Address.
+template <class AnyAddress>
+constexpr bool kIsIpv6 = sizeof(AnyAddress) == sizeof(Address);
+
+constexpr uint32_t kMaxPrefixes = 64;  ///< In each family, like the next.
 constexpr uint32_t kMaxServices = 64;
+constexpr uint32_t kMaxEndpoints = 2 * kMaxServices;
 constexpr uint32_t kMaxNeighbours = 63;
 constexpr uint32_t kMaxTrusted = 256;
 constexpr uint32_t kMaxHostPorts = 8;
@@ -76,6 +83,9 @@ struct Geometry {
   Region fine_summary;  ///< A power of two in size.
   Region prefixes;
   Region details;
+  Region ipv6_lengths;  ///< This and the next two are empty in a filter that serves no IPv6.
+  Region sieve;
+  Region names;
   uint32_t sketch_shift;  ///< Two to this power is how many lines of flows share a sketch.
 };
 
@@ -86,7 +96,7 @@ struct Rate {
 };
 
 /// Addresses of both families as 64 bits: the upper half of an IPv6 address, or kMappedIpv4 plus an IPv4 one.
-constexpr uint64_t kMappedIpv4 = uint64_t{0xffff} << 32;
+constexpr uint64_t kMappedIpv4 = Address::kMappedIpv4;
 
 template <class Number>
 struct Masked {
@@ -96,12 +106,23 @@ struct Masked {
   [[nodiscard]] bool matches(Number number) const { return (number & mask) == value; }
 };
 
+template <>
+struct Masked<Address> {
+  Masked<uint64_t> high;
+  Masked<uint64_t> low;
+
+  [[nodiscard]] bool matches(const Address& address) const {
+    return high.matches(address.high) && low.matches(address.low);
+  }
+};
+
 // Entries repeat their own index, which spares the verifier from checking the rest of the program once for
 // each.
+template <class AnyAddress>
 struct ServiceEntry {
-  uint32_t address;
+  AnyAddress address;
   uint16_t port;
-  uint16_t index;  ///< Plus kMaxServices once the service has been removed, and only its open flows pass.
+  uint16_t index;  ///< Plus kMaxEndpoints once the service has been removed, and only its open flows pass.
 };
 
 /// A MAC address as a number is its bytes in memory, on a little-endian machine.
@@ -132,6 +153,13 @@ struct List {
   }
 };
 
+/// What is protected in one family.
+template <class AnyAddress>
+struct Protected {
+  List<Masked<AnyAddress>, kMaxPrefixes> prefixes;
+  List<ServiceEntry<AnyAddress>, kMaxServices> services;
+};
+
 /// What the configuration says.
 struct Policy {
   uint32_t max_packet_bytes;
@@ -145,10 +173,13 @@ struct Policy {
   Rate host_rate;
   Rate all_strangers_rate;
   Rate stray_rate;
-  List<Masked<uint32_t>, kMaxPrefixes> prefixes;
-  List<ServiceEntry, kMaxServices> services;
+  Protected<uint32_t> ipv4;
   List<uint16_t, kMaxHostPorts> host_ports;
   List<Masked<uint64_t>, kMaxTrusted> trusted;
+  Protected<Address> ipv6;
+
+  [[nodiscard]] const Protected<uint32_t>& family_of(uint32_t /*address*/) const { return ipv4; }
+  [[nodiscard]] const Protected<Address>& family_of(const Address& /*address*/) const { return ipv6; }
 };
 
 struct Links {
@@ -165,8 +196,9 @@ constexpr uint32_t kDoorCells = 256;
 struct Regulars {
   static constexpr uint32_t kWordBits = 15;
 
-  uint8_t doors[kMaxServices][kDoorCells];  ///< For their SYNs that find the usual cell shut.
-  List<uint8_t, 33> lengths;                ///< Of their prefixes.
+  uint8_t doors[kMaxEndpoints][kDoorCells];  ///< For their SYNs that find the usual cell shut.
+  List<uint8_t, 33> lengths;                 ///< Of their prefixes.
+  List<uint8_t, 65> ipv6_lengths;
   uint64_t words[1U << kWordBits];
 };
 
@@ -176,7 +208,7 @@ struct Sampling {
   int64_t capture_left;       ///< While this is above zero, the frames that match below go to a capture.
   uint32_t capture_verdicts;  ///< A bit for each.
   uint32_t capture_bytes;
-  Masked<uint32_t> capture_source;
+  Masked<Address> capture_source;
 };
 
 constexpr uint32_t kMeterTables = 3;
@@ -216,6 +248,7 @@ struct RulesWord {
   static constexpr uint64_t kAnyCoarseRule = 4;
   static constexpr uint64_t kAnyCountRule = 8;
   static constexpr uint64_t kAtlasIsCurrent = 16;
+  static constexpr uint64_t kAnyIpv6Rule = 32;
   static constexpr uint32_t kShrinkShift = 8;
   static constexpr uint32_t kFineShrinkShift = 12;
   static constexpr uint32_t kCommitsShift = 16;
@@ -254,7 +287,7 @@ struct State {
   Policy policy;
   CookieKeys gateways[kGatewaySlots];
   FormerKeys former_keys[kGatewaySlots][2];
-  uint8_t doors[kMaxServices][kDoorCells];
+  uint8_t doors[kMaxEndpoints][kDoorCells];
   Regulars regulars;
   Scratch scratch;
 };
@@ -269,12 +302,13 @@ struct Counters {
   uint64_t clock_tick;  ///< The kernel's tick in which `clock_ns` was read.
   uint64_t clock_ns;
   uint64_t serial;
+  uint64_t workspace[16];  ///< For what does not fit the stack.
 };
 
 /// What precedes a forwarded or a sampled frame in a ring buffer.
 struct Record {
   uint64_t time_ns;
-  packet::Ipv4Flow flow;  ///< Of a sample, only the client has a meaning, and only for IPv4.
+  packet::Flow flow;  ///< Of a sample, only the client has a meaning. It is 0.0.0.0 unless the frame is IP.
   uint16_t bytes;
   uint16_t frame_bytes;
   uint8_t link;

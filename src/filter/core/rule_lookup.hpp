@@ -1,4 +1,5 @@
-// Finding the rule that decides a packet. tables/rule_writer.hpp keeps the tables.
+// Finding the rule that decides an IPv4 packet, and what IPv6 shares of that. tables/rule_writer.hpp keeps
+// the tables.
 //
 //   source ─▶ atlas ─▶ summaries ─▶ prefix table ─▶ details
 //
@@ -69,7 +70,9 @@ constexpr uint32_t kMaxDetailsOnOnePrefix = 8;
 
 /// A prefix's entry is its key, the number of its first detail, and the ruling of its plain rule.
 constexpr uint32_t kRulingBits = 3;
-constexpr uint32_t kPrefixValueBits = 31;
+constexpr uint32_t kPrefixValueBits = 30;
+/// No key of an IPv4 prefix has this bit.
+constexpr uint64_t kIpv6Key = uint64_t{1} << 33;
 
 /// `size` is the number of addresses in the prefix. The key is its network bits, a one, and zeroes.
 constexpr uint64_t prefix_key(uint32_t address, uint64_t size) {
@@ -142,6 +145,11 @@ class SideLayout {
   [[nodiscard]] Region prefixes() const {
     return {start_ + geometry_.prefixes.first, geometry_.prefixes.count >> word_.shrink()};
   }
+  [[nodiscard]] uint32_t lengths_line() const { return start_ + geometry_.ipv6_lengths.first; }
+  [[nodiscard]] Region sieve() const {
+    return {start_ + geometry_.sieve.first, ((geometry_.sieve.count - 1) >> word_.fine_shrink()) + 1};
+  }
+  [[nodiscard]] Region names() const { return {start_ + geometry_.names.first, geometry_.names.count}; }
   [[nodiscard]] uint32_t detail_line(uint32_t number) const {
     return start_ + geometry_.details.first + number / kDetailsPerLine;
   }

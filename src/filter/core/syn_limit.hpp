@@ -1,4 +1,5 @@
-// Bounds the answers that forged SYNs can aim at one /24, without holding up its real clients.
+// Bounds the answers that forged SYNs can aim at one network, without holding up its real clients. An IPv6
+// SYN is also charged to its provider, unless it is a regular's.
 //
 //   SYN ─▶ watched, or sampled? ─▶ its network's meter ─▶ seen before? ─▶ a second meter
 //
@@ -6,15 +7,12 @@
 #pragma once
 
 #include "filter/core/meter.hpp"
+#include "filter/core/networks.hpp"
 
 namespace seawall::filter {
 
 /// A network whose clients complete their handshakes gets this many times the limit besides.
 constexpr uint32_t kRefundsPerAnswer = 8;
-
-constexpr uint32_t network_of(uint32_t client) {
-  return client >> 8;
-}
 
 /// Whether this very SYN was turned away before, a quarter of a second ago or more. A real client repeats its
 /// SYN, and a flood rarely does. A first sighting is noted, and kept long enough for that repeat.
@@ -49,50 +47,70 @@ bool is_repeated(const Memory& memory, uint64_t syn_hash, uint64_t now_ns) {
 }
 
 /// The time, in units of about a second, until which every SYN of the networks of this cell is metered.
-inline uint32_t& watched_until(State& state, uint32_t client) {
-  return state.scratch.watched[scatter(state.geometry.secret, network_of(client)) >> (64 - kWatchBits)];
+inline uint32_t& watched_until(State& state, uint64_t network) {
+  return state.scratch.watched[scatter(state.geometry.secret, network) >> (64 - kWatchBits)];
 }
 constexpr uint32_t kWatchTimeShift = 30;
 
-/// Charges a SYN that stands for `weight` of them. A network is watched from a quarter of its burst on.
+/// A network is watched from a quarter of its burst on.
 template <class Memory>
-bool meter_syn(const Memory& memory, uint32_t client, uint64_t syn_hash, uint64_t weight, uint64_t now_ns) {
-  State& state = memory.state();
-  const Rate rate = state.policy.syn_rate;
-  const uint64_t free_at = memory.charge_sender(meter_key(Limit::syns, network_of(client)),
-                                                {rate.interval_ns * weight, rate.burst_ns}, now_ns);
+bool charge_and_watch(const Memory& memory, uint64_t network, Rate rate, uint64_t now_ns) {
+  const uint64_t free_at = memory.charge_sender(meter_key(Limit::syns, network), rate, now_ns);
   if (free_at == 0 || free_at > now_ns + rate.burst_ns / 4) {
+    uint32_t& watched = watched_until(memory.state(), network);
     const uint32_t until = (now_ns >> kWatchTimeShift) + 2;
-    if (load(watched_until(state, client)) != until) store(watched_until(state, client), until);
+    if (load(watched) != until) store(watched, until);
   }
-  return free_at != 0 ||
-         (is_repeated(memory, syn_hash, now_ns) &&
-          memory.charge_sender(meter_key(Limit::repeated_syns, network_of(client)), rate, now_ns) != 0);
+  return free_at != 0;
+}
+
+/// Charges a SYN that stands for `weight` of them. `provider` may be zero.
+template <class Memory>
+bool meter_syn(const Memory& memory, uint64_t network, uint64_t provider, uint64_t syn_hash, uint64_t weight,
+               uint64_t now_ns) {
+  const Rate& rate = memory.state().policy.syn_rate;
+  const auto both = [&](Rate each, auto charge) {
+    return charge(network, each) && (provider == 0 || charge(provider, times(kNetworksInProvider, each)));
+  };
+  return both({rate.interval_ns * weight, rate.burst_ns},
+              [&](uint64_t sender, Rate own) { return charge_and_watch(memory, sender, own, now_ns); }) ||
+         (is_repeated(memory, syn_hash, now_ns) && both(rate, [&](uint64_t sender, Rate own) {
+            return memory.charge_sender(meter_key(Limit::repeated_syns, sender), own, now_ns) != 0;
+          }));
 }
 
 /// A meter is a cache miss, and a write that takes the line from other cores. So a network far from its limit
 /// is charged for a random sample of its SYNs.
-template <class Memory>
-bool may_answer(const Memory& memory, uint32_t client, uint64_t syn_hash, uint64_t now_ns) {
+template <class Memory, class AnyAddress>
+bool may_answer(const Memory& memory, const AnyAddress& client, uint64_t syn_hash, uint64_t now_ns) {
   State& state = memory.state();
+  const auto is_watched = [&](uint64_t network) {
+    return load(watched_until(state, network)) > now_ns >> kWatchTimeShift;
+  };
+  uint64_t provider = provider_of(client);
   uint64_t weight = 1;
-  if (load(watched_until(state, client)) <= now_ns >> kWatchTimeShift) {
+  if (!is_watched(network_of(client)) && (provider == 0 || !is_watched(provider))) {
     weight = state.policy.syn_sampling;
     if ((scatter(state.geometry.secret, syn_hash + memory.next_serial()) >> 32 & (weight - 1)) != 0)
       return true;
   }
-  return memory.meter_syn(client, syn_hash, weight, now_ns);
+  if (provider != 0 && memory.is_regular(client)) provider = 0;
+  return memory.meter_syn(network_of(client), provider, syn_hash, weight, now_ns);
 }
 
 /// Refunds have a limit too, since a host in that network could replay its handshakes.
-template <class Memory>
-void refund_syn(const Memory& memory, uint32_t client, uint64_t now_ns) {
+template <class Memory, class AnyAddress>
+void refund_syn(const Memory& memory, const AnyAddress& client, uint64_t now_ns) {
+  const auto refund = [&](uint64_t sender, Rate rate) {
+    const auto key = [sender](Limit limit) { return meter_key(limit, sender); };
+    if (memory.charge_sender(key(Limit::refunds), times(kRefundsPerAnswer, rate), now_ns) == 0) return false;
+    if (!memory.refund_sender(key(Limit::repeated_syns), rate.interval_ns, now_ns))
+      static_cast<void>(memory.refund_sender(key(Limit::syns), rate.interval_ns, now_ns));
+    return true;
+  };
   const Rate rate = memory.state().policy.syn_rate;
-  const auto key = [client](Limit limit) { return meter_key(limit, network_of(client)); };
-  const Rate refunds = {rate.interval_ns / kRefundsPerAnswer, rate.burst_ns};
-  if (memory.charge_sender(key(Limit::refunds), refunds, now_ns) == 0) return;
-  if (memory.refund_sender(key(Limit::repeated_syns), rate.interval_ns, now_ns)) return;
-  static_cast<void>(memory.refund_sender(key(Limit::syns), rate.interval_ns, now_ns));
+  if (refund(network_of(client), rate) && provider_of(client) != 0)
+    refund(provider_of(client), times(kNetworksInProvider, rate));
 }
 
 }  // namespace seawall::filter

@@ -53,7 +53,8 @@ void AtlasWriter::redraw(const RuleSide& side) {
   splinters_.assign(Atlas::kWords, 0);
   uncounted_removals_ = 0;
   std::array<std::vector<uint64_t>, 33> by_length;
-  side.for_each_prefix([&](uint64_t entry) { by_length[32 - host_bits_of(key_in(entry))].push_back(entry); });
+  side.for_each_ipv4_prefix(
+      [&](uint64_t entry) { by_length[32 - host_bits_of(key_in(entry))].push_back(entry); });
   for (const std::vector<uint64_t>& entries : by_length) {
     for (const uint64_t entry : entries) {
       const uint64_t key = key_in(entry);

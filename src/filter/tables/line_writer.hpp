@@ -8,6 +8,18 @@
 
 namespace seawall::filter {
 
+/// Changes the count in each line that `search` passes before `last`. A full count stays full.
+template <class Touch>
+void count_passing(const Memory& memory, Region table, Probe search, uint32_t last, int64_t change,
+                   Touch touch) {
+  for (; search.line(table) != last; search.advance()) {
+    uint64_t& counts = memory.line(search.line(table))->words[kPassedWord];
+    if ((counts >> search.passed_shift() & 0xff) == 0xff) continue;
+    store(counts, counts + (static_cast<uint64_t>(change) << search.passed_shift()));
+    touch(search.line(table));
+  }
+}
+
 /// `Touch` is told the index of each line that changes.
 template <uint32_t kValueBits, class Touch>
 class LineWriter {
@@ -39,7 +51,7 @@ class LineWriter {
       const uint32_t line = search.line(table_);
       for (uint32_t slot = 0; slot < kLineSlots; ++slot) {
         if (memory_.line(line)->words[slot] != 0) continue;
-        count_passing(key, line, +1);
+        count_passing(memory_, table_, probe(key), line, +1, touch_);
         overwrite({.line = line, .slot = slot}, entry);
         return line;
       }
@@ -54,7 +66,7 @@ class LineWriter {
 
   void erase(const Place& place) {
     overwrite(place, 0);
-    count_passing(place.entry >> kValueBits, place.line, -1);
+    count_passing(memory_, table_, probe(place.entry >> kValueBits), place.line, -1, touch_);
   }
 
   template <class Visit>
@@ -68,16 +80,6 @@ class LineWriter {
 
  private:
   [[nodiscard]] Probe probe(uint64_t key) const { return {memory_.state().geometry.secret, key}; }
-
-  /// Changes the count in each line that a search for `key` passes before `last`. A full count stays full.
-  void count_passing(uint64_t key, uint32_t last, int64_t change) {
-    for (Probe search = probe(key); search.line(table_) != last; search.advance()) {
-      uint64_t& counts = memory_.line(search.line(table_))->words[kPassedWord];
-      if ((counts >> search.passed_shift() & 0xff) == 0xff) continue;
-      store(counts, counts + (static_cast<uint64_t>(change) << search.passed_shift()));
-      touch_(search.line(table_));
-    }
-  }
 
   Memory memory_;
   Region table_;

@@ -5,6 +5,7 @@
 
 #include "base/time.hpp"
 #include "filter/core/answer.hpp"
+#include "filter/core/regulars.hpp"
 #include "filter/core/syn_limit.hpp"
 #include "rules/rule.hpp"
 
@@ -17,12 +18,18 @@ struct TableSizes {
   bool doubled = false;
   /// What the machine can inspect. It sizes the table of deferred SYNs.
   double packets_per_s = 0;
+  /// Without the tables for its rules, IPv6 is not served.
+  bool ipv6 = false;
 
   [[nodiscard]] uint32_t most_flows() const { return doubled ? 2 * flows : flows; }
 };
 
 /// Lays the tables out, under a fresh secret.
 Geometry plan_geometry(const TableSizes& sizes);
+
+constexpr bool serves_ipv6(const Geometry& geometry) {
+  return geometry.names.count != 0;
+}
 
 constexpr uint32_t line_count(const Geometry& geometry) {
   return geometry.rule_sides[1].first + geometry.rule_sides[1].count;
@@ -66,9 +73,9 @@ class Memory {
   [[nodiscard]] bool refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns) const {
     return filter::refund_sender(*state_, key, interval_ns, now_ns);
   }
-  [[nodiscard, gnu::noinline]] bool meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight,
-                                              uint64_t now_ns) const {
-    return filter::meter_syn(*this, client, syn_hash, weight, now_ns);
+  [[nodiscard, gnu::noinline]] bool meter_syn(uint64_t network, uint64_t provider, uint64_t syn_hash,
+                                              uint64_t weight, uint64_t now_ns) const {
+    return filter::meter_syn(*this, network, provider, syn_hash, weight, now_ns);
   }
   [[nodiscard]] Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) const {
     return filter::consult_prefix(*this, word, key, facts);
@@ -76,6 +83,24 @@ class Memory {
   [[nodiscard, gnu::noinline]] Decider search_rules(RulesWord word, uint32_t source, uint64_t sizes,
                                                     const Facts& facts) const {
     return filter::search_rules(*this, word, source, sizes, facts);
+  }
+  [[nodiscard]] Decider search_rules(RulesWord word, const Address& source, uint32_t lengths,
+                                     const Facts& facts) const {
+    return filter::search_rules(*this, word, source, lengths, facts);
+  }
+  [[nodiscard]] uint32_t next_tier(RulesWord word, const Address& source, uint32_t end) const {
+    return filter::next_tier(*this, word, source, end);
+  }
+  [[nodiscard]] Decider consult_tier(RulesWord word, const Address& source, uint32_t lengths,
+                                     const Facts& facts) const {
+    return filter::consult_tier(*this, word, source, lengths, facts);
+  }
+  [[nodiscard]] uint64_t find_name(RulesWord word, const Ipv6Prefix& prefix) const {
+    return filter::find_name(*this, word, prefix);
+  }
+  template <class AnyAddress>
+  [[nodiscard]] bool is_regular(const AnyAddress& client) const {
+    return filter::is_regular(*state_, client);
   }
   static Offer read_offer(const Frame& frame, uint64_t offset, uint64_t end) {
     return filter::read_offer(frame, offset, end);

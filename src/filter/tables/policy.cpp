@@ -4,13 +4,14 @@
 #include <bit>
 
 #include "base/error.hpp"
+#include "packet/packet.hpp"
 
 namespace seawall::filter {
 namespace {
 
 static_assert(config::kMaxGateways <= kGatewaySlots);
 
-/// The host takes this many packets a second from each /24 that is not trusted, and from all of them.
+/// The host takes this many packets a second from each /24 or /48 that is not trusted, and from all of them.
 constexpr uint32_t kHostPacketsPerSecond = 20'000;
 constexpr uint32_t kAllStrangersPerSecond = 200'000;
 /// The daemon is shown one segment of an unknown flow a second for so many of `filter.flows`.
@@ -31,12 +32,8 @@ Rate per_second(uint32_t packets) {
 
 /// Only the upper half of an IPv6 address is compared.
 Masked<uint64_t> masked_network(const Prefix& prefix) {
-  uint64_t value = 0;
-  for (const uint8_t byte : prefix.address().bytes().first(prefix.address().is_v4() ? 4 : 8)) {
-    value = value << 8 | byte;
-  }
-  if (prefix.address().is_v4()) return {kMappedIpv4 | value, ~uint64_t{0} << (32 - prefix.length())};
-  return {value, prefix.length() == 0 ? 0 : ~uint64_t{0} << (64 - std::min(prefix.length(), 64))};
+  const Masked<Address> network = masked(prefix);
+  return prefix.address().is_v4() ? network.low : network.high;
 }
 
 std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config::Machine& site) {
@@ -53,6 +50,13 @@ std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config
 
 }  // namespace
 
+Masked<Address> masked(const Prefix& prefix) {
+  const Address network = packet::address_of(prefix.address());
+  const int length = prefix.length() + 128 - prefix.address().bit_count();
+  const auto mask = [](int bits) { return bits <= 0 ? 0 : ~uint64_t{0} << (64 - std::min(bits, 64)); };
+  return {{network.high, mask(length)}, {network.low, mask(length - 64)}};
+}
+
 Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
                    std::span<const Endpoint> numbering, size_t max_packet_bytes) {
   const config::FilterSettings& settings = mesh.filter;
@@ -67,26 +71,24 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
       .all_strangers_rate = per_second(kAllStrangersPerSecond),
       .stray_rate = per_second(std::max<uint32_t>(settings.flows / kFlowsForAStray, kLeastStrays))};
   for (const Prefix& prefix : mesh.prefixes) {
-    if (!prefix.address().is_v4()) continue;
-    const Masked<uint64_t> network = masked_network(prefix);
-    append(policy.prefixes, {static_cast<uint32_t>(network.value), static_cast<uint32_t>(network.mask)},
-           "prefixes");
-  }
-  for (const auto& service : mesh.services) {
-    const Endpoint& endpoint = service.endpoint;
-    if (!endpoint.address.is_v4()) throw InputError("service {}: the filter serves only IPv4", service.name);
-    const auto index = static_cast<uint16_t>(std::ranges::find(numbering, endpoint) - numbering.begin());
-    if (index >= kMaxServices) {
-      throw InputError("a site's filter holds at most {} services, counting those removed since it started",
-                       kMaxServices);
+    const Masked<Address> network = masked(prefix);
+    if (prefix.address().is_v4()) {
+      append(policy.ipv4.prefixes,
+             {static_cast<uint32_t>(network.low.value), static_cast<uint32_t>(network.low.mask)}, "prefixes");
+    } else {
+      append(policy.ipv6.prefixes, network, "IPv6 prefixes");
     }
-    append(policy.services, {endpoint.address.v4(), endpoint.port, index}, "services");
   }
-  for (size_t index = 0; index < numbering.size(); ++index) {
-    const Endpoint& endpoint = numbering[index];
-    if (std::ranges::count(mesh.services, endpoint, &config::Service::endpoint) > 0) continue;
-    append(policy.services,
-           {endpoint.address.v4(), endpoint.port, static_cast<uint16_t>(index + kMaxServices)}, "services");
+  // Those that are configured come first, since the list is searched in order.
+  for (const bool is_removed : {false, true}) {
+    for (size_t index = 0; index < numbering.size(); ++index) {
+      const auto& [address, port] = numbering[index];
+      if ((mesh.find_service(numbering[index]) == nullptr) != is_removed) continue;
+      const auto number = static_cast<uint16_t>(index + (is_removed ? kMaxEndpoints : 0));
+      constexpr std::string_view kWhat = "services, counting those removed since it started";
+      address.is_v4() ? append(policy.ipv4.services, {address.v4(), port, number}, kWhat)
+                      : append(policy.ipv6.services, {packet::address_of(address), port, number}, kWhat);
+    }
   }
   for (const uint16_t port : settings.host_ports) append(policy.host_ports, port, "host ports");
   for (const Prefix& source : trusted_sources(mesh, site)) {

@@ -8,6 +8,8 @@
 
 namespace seawall::filter {
 
+Masked<Address> masked(const Prefix& prefix);
+
 /// A service's index is its place in `numbering`, which must hold them all. Throws InputError for a
 /// configuration that is more than the filter can hold.
 Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,

@@ -15,6 +15,10 @@ inline uint64_t key_of(const Prefix& prefix) {
 
 constexpr uint64_t kEveryoneKey = uint64_t{1} << 32;
 
+constexpr bool is_ipv6(uint64_t key) {
+  return (key & kIpv6Key) != 0;
+}
+
 constexpr uint64_t key_in(uint64_t entry) {
   return entry >> kPrefixValueBits;
 }

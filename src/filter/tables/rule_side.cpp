@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "packet/packet.hpp"
 #include "rules/reference_matcher.hpp"
 
 namespace seawall::filter {
@@ -16,7 +17,11 @@ constexpr size_t kAhead = 8;
 constexpr size_t kMostChanges = 1U << 17;
 
 constexpr bool is_wide(uint64_t key) {
-  return host_bits_of(key) != 0;
+  return is_ipv6(key) || host_bits_of(key) != 0;
+}
+
+Ipv6Prefix name_of(const Prefix& source) {
+  return {packet::address_of(source.address()), static_cast<uint32_t>(source.length())};
 }
 
 constexpr bool has_rules(uint64_t entry) {
@@ -40,7 +45,37 @@ RuleSide::RuleSide(Memory memory, uint32_t which, rules::Capacity capacity)
 
 void RuleSide::prefetch(uint64_t key) const {
   prefixes().prefetch(key);
-  if (is_wide(key)) __builtin_prefetch(memory_.line(layout().fine_line(address_of(key))), 1);
+  if (is_wide(key) && !is_ipv6(key)) __builtin_prefetch(memory_.line(layout().fine_line(address_of(key))), 1);
+}
+
+void RuleSide::prefetch(const Prefix& source) const {
+  source.address().is_v4() ? prefetch(key_of(source)) : names().prefetch(name_of(source));
+}
+
+uint64_t RuleSide::find_key(const Prefix& source) const {
+  return source.address().is_v4() ? key_of(source) : names().find(name_of(source));
+}
+
+Prefix RuleSide::source_of(uint64_t key) const {
+  if (!is_ipv6(key)) return prefix_of(key);
+  const Ipv6Prefix name = names().prefix_of(key);
+  packet::Be128 network{};
+  network = name.network;
+  return {IpAddress::from_bytes({reinterpret_cast<const uint8_t*>(&network), sizeof(network)}),
+          static_cast<int>(name.length)};
+}
+
+void RuleSide::release(uint64_t key) {
+  if (is_ipv6(key) && prefixes().find(key).entry == 0) names().erase(key);
+}
+
+bool RuleSide::put(const rules::Rule& rule) {
+  uint64_t key = find_key(rule.match.source);
+  if (key == 0) key = names().insert(name_of(rule.match.source));
+  if (key == 0) return false;
+  if (put(key, rule)) return true;
+  release(key);
+  return false;
 }
 
 bool RuleSide::put(uint64_t key, const rules::Rule& rule) {
@@ -57,9 +92,12 @@ bool RuleSide::put(uint64_t key, const rules::Rule& rule) {
   return false;
 }
 
-void RuleSide::remove(uint64_t key, const rules::Conditions& conditions) {
+void RuleSide::remove(const rules::Match& match) {
+  const uint64_t key = find_key(match.source);
+  if (key == 0) return;
   const Prefixes::Place place = prefixes().find(key);
-  if (place.entry != 0) write_back(place, without(place.entry, conditions));
+  if (place.entry != 0) write_back(place, without(place.entry, match.conditions));
+  release(key);
 }
 
 bool RuleSide::write_back(const Prefixes::Place& place, uint64_t entry) {
@@ -73,6 +111,10 @@ bool RuleSide::write_back(const Prefixes::Place& place, uint64_t entry) {
     prefixes().overwrite(place, entry);
   }
   if (is_wide(key_in(entry))) totals_.wide_prefixes += step;
+  if (is_ipv6(key_in(entry))) {
+    totals_.ipv6_prefixes += step;
+    return true;
+  }
   if (changes_ && changes_->size() == kMostChanges) changes_.reset();
   if (changes_) changes_->push_back({key_in(entry), step});
   return true;
@@ -146,6 +188,7 @@ uint64_t RuleSide::relink(uint64_t entry, uint32_t previous, uint32_t next) {
 }
 
 void RuleSide::mark(uint64_t key) {
+  if (is_ipv6(key)) return names().mark(key);
   if (key == kEveryoneKey || !is_wide(key)) return;
   const int host_bits = host_bits_of(key);
   const uint64_t first = address_of(key);
@@ -208,20 +251,25 @@ void RuleSide::rebuild() {
   }
 }
 
+void RuleSide::zero(Region region) {
+  std::ranges::fill(memory_.lines(region), Line{});
+  for (uint32_t i = 0; i < region.count && !journal_.is_everything; ++i) journal_.add(region.first + i);
+}
+
 /// Only what is in use at the present size, since the rest is zero already.
 void RuleSide::zero_index() {
   const SideLayout side = layout();
-  const auto zero = [this](Region region) {
-    std::ranges::fill(memory_.lines(region), Line{});
-    for (uint32_t i = 0; i < region.count && !journal_.is_everything; ++i) journal_.add(region.first + i);
-  };
   zero(side.prefixes());
   zero({side.fine_line(0), side.fine_line(~0U) - side.fine_line(0) + 1});
   if (totals_.has_coarse_marks) zero({side.coarse_line(0), geometry().coarse_summary.count});
+  if (!serves_ipv6(geometry())) return;
+  zero({side.lengths_line(), 1});
+  zero(side.sieve());
 }
 
 void RuleSide::clear() {
   zero_index();
+  if (totals_.ipv6_prefixes != 0) zero(layout().names());
   totals_ = no_rules();
   retired_counts_.reset();
   changes_.reset();
@@ -237,6 +285,7 @@ uint64_t RuleSide::seal() {
          flag(totals_.rules != 0, RulesWord::kAnyRule) |
          flag(prefixes().find(kEveryoneKey).entry != 0, RulesWord::kRuleOnEveryone) |
          flag(totals_.has_coarse_marks, RulesWord::kAnyCoarseRule) |
+         flag(totals_.ipv6_prefixes != 0, RulesWord::kAnyIpv6Rule) |
          flag(totals_.count_rules != 0, RulesWord::kAnyCountRule);
 }
 
@@ -277,10 +326,10 @@ void RuleSide::for_each(const std::function<void(const rules::Rule&, uint64_t)>&
   prefixes().for_each([&](uint64_t entry) {
     const uint64_t key = key_in(entry);
     for (uint32_t number = detail_of(entry); number != 0; number = detail(number).next) {
-      visit(rule_for(prefix_of(key), detail(number)), count_key(key, number));
+      visit(rule_for(source_of(key), detail(number)), count_key(key, number));
     }
     if (ruling_of(entry) != Ruling::none) {
-      visit({.match = {prefix_of(key)}, .action = action_for(ruling_of(entry))}, count_key(key, 0));
+      visit({.match = {source_of(key)}, .action = action_for(ruling_of(entry))}, count_key(key, 0));
     }
   });
 }

@@ -5,12 +5,12 @@
 #include <optional>
 #include <vector>
 
-#include "filter/tables/line_writer.hpp"
+#include "filter/tables/name_writer.hpp"
 #include "filter/tables/rule_codec.hpp"
 
 namespace seawall::filter {
 
-/// The rules on a prefix have changed.
+/// The rules on an IPv4 prefix have changed.
 struct PrefixChange {
   uint64_t key;
   int step;  ///< 1 if it had none before, -1 if it has none now.
@@ -23,10 +23,10 @@ class RuleSide {
   RuleSide(const RuleSide&) = delete;
   RuleSide& operator=(const RuleSide&) = delete;
 
-  void prefetch(uint64_t key) const;
+  void prefetch(const Prefix& source) const;
   /// Adds or replaces a rule. If it does not fit, this returns false and leaves no rule with its Match.
-  bool put(uint64_t key, const rules::Rule& rule);
-  void remove(uint64_t key, const rules::Conditions& conditions);
+  bool put(const rules::Rule& rule);
+  void remove(const rules::Match& match);
   void clear();
 
   /// Makes the side ready for packets, and returns its RulesWord, less the commits.
@@ -43,8 +43,10 @@ class RuleSide {
   /// Visits each rule with its count_key().
   void for_each(const std::function<void(const rules::Rule&, uint64_t count_key)>& visit) const;
   template <class Visit>
-  void for_each_prefix(Visit visit) const {
-    prefixes().for_each(visit);
+  void for_each_ipv4_prefix(Visit visit) const {
+    prefixes().for_each([&](uint64_t entry) {
+      if (!is_ipv6(key_in(entry))) visit(entry);
+    });
   }
   /// The entry of the narrowest prefix that holds `address` and at least `size` in all, or zero. 0.0.0.0/0
   /// does not count.
@@ -70,14 +72,23 @@ class RuleSide {
     uint32_t rules = 0;
     uint32_t details = 0;
     uint32_t count_rules = 0;
-    uint32_t wide_prefixes = 0;          ///< Those of more than one address, which the summaries are for.
+    uint32_t wide_prefixes = 0;          ///< Those that the summaries and the sieve are for.
     uint32_t removed_wide_prefixes = 0;  ///< They are still marked there.
+    uint32_t ipv6_prefixes = 0;
     uint32_t first_free_detail = 0;
     uint32_t details_ever_used = 0;
     uint32_t shrink = 0;
     uint32_t wide_shrink = 0;
     bool has_coarse_marks = false;
   };
+
+  /// Zero for an IPv6 prefix without rules.
+  [[nodiscard]] uint64_t find_key(const Prefix& source) const;
+  [[nodiscard]] Prefix source_of(uint64_t key) const;
+  bool put(uint64_t key, const rules::Rule& rule);
+  /// Frees an IPv6 prefix's name if it has no rules.
+  void release(uint64_t key);
+  void prefetch(uint64_t key) const;
 
   /// Each of these takes a prefix's entry and returns what it becomes.
   uint64_t without(uint64_t entry, const rules::Conditions& conditions);
@@ -91,6 +102,7 @@ class RuleSide {
   void mark(uint64_t key);
   /// Lays the prefixes and the summaries out afresh, at the size that leaves room for one more.
   void rebuild();
+  void zero(Region region);
   void zero_index();
   [[nodiscard]] uint32_t shrink_for(uint32_t rules) const;
   [[nodiscard]] uint32_t room(uint32_t shrink) const { return capacity_.rules >> shrink; }
@@ -100,6 +112,7 @@ class RuleSide {
   [[nodiscard]] RulesWord shape() const;
   [[nodiscard]] SideLayout layout() const { return {geometry(), shape()}; }
   [[nodiscard]] Prefixes prefixes() const { return {memory_, layout().prefixes(), {&journal_}}; }
+  [[nodiscard]] NameWriter<Touch> names() const { return {memory_, shape(), {&journal_}}; }
   [[nodiscard]] const Detail& detail(uint32_t number) const;
   Detail& edit_detail(uint32_t number);
 

@@ -15,20 +15,24 @@ RuleWriter::RuleWriter(Memory memory, rules::Capacity capacity)
 void RuleWriter::stage(std::span<const rules::Change> changes) {
   constexpr size_t kAhead = 8;
   for (size_t i = 0; i < changes.size() + kAhead; ++i) {
-    if (i < changes.size() && changes[i].rule.match.source.address().is_v4()) {
-      idle().prefetch(key_of(changes[i].rule.match.source));
+    if (i < changes.size() && is_served(changes[i].rule.match.source)) {
+      idle().prefetch(changes[i].rule.match.source);
     }
     if (i >= kAhead) apply(changes[i - kAhead]);
   }
 }
 
+bool RuleWriter::is_served(const Prefix& source) const {
+  return source.address().is_v4() || serves_ipv6(memory_.state().geometry);
+}
+
 void RuleWriter::apply(const rules::Change& change) {
   const rules::Match& match = change.rule.match;
-  if (!match.source.address().is_v4()) return;
+  if (!is_served(match.source)) return;
   if (!waiting_.empty()) waiting_.erase(match);
   if (change.remove) {
-    idle().remove(key_of(match.source), match.conditions);
-  } else if (!idle().put(key_of(match.source), change.rule)) {
+    idle().remove(match);
+  } else if (!idle().put(change.rule)) {
     waiting_.emplace(match, change.rule);
   }
 }
@@ -43,7 +47,7 @@ void RuleWriter::commit(rules::Version version) {
   RuleSide& previous = sides_[side_in_force()];
   rules::Capacity left_out{0, 0};
   for (const auto& [match, rule] : std::exchange(waiting_, {})) {
-    if (next.put(key_of(match.source), rule)) continue;
+    if (next.put(rule)) continue;
     ++left_out.rules;
     if (!rule.is_plain()) ++left_out.detailed_rules;
   }

@@ -20,7 +20,7 @@ class RuleWriter {
  public:
   RuleWriter(Memory memory, rules::Capacity capacity);
 
-  /// Rules on IPv6 sources are skipped, since no service has an IPv6 address.
+  /// Rules on IPv6 sources are skipped by a filter that serves no IPv6.
   void stage(std::span<const rules::Change> changes);
   /// Drops what is staged, and starts the next version from no rules.
   void reset();
@@ -40,6 +40,7 @@ class RuleWriter {
   [[nodiscard]] uint32_t side_in_force() const { return rules_in_force(memory_.state()).side(); }
   [[nodiscard]] const RuleSide& in_force() const { return sides_[side_in_force()]; }
   RuleSide& idle() { return sides_[1 - side_in_force()]; }
+  [[nodiscard]] bool is_served(const Prefix& source) const;
   void apply(const rules::Change& change);
   void forget_counts(const std::optional<std::vector<uint64_t>>& keys);
 

@@ -41,10 +41,12 @@ TableSizes table_sizes(const config::MeshConfig& mesh, const config::Machine& ma
   const config::Site* site = mesh.find_site(machine.site);
   // Sites stop taking connections at the limit, and must still record those that others took meanwhile.
   // When every gateway restarts, as many again wait for their resets while their successors arrive.
-  return {.flows = mesh.filter.flows + mesh.filter.flows / 16,
-          .rules = mesh.rules.capacity,
-          .doubled = true,
-          .packets_per_s = site == nullptr ? 0 : 1e6 * site->mpps_with(1)};
+  return {
+      .flows = mesh.filter.flows + mesh.filter.flows / 16,
+      .rules = mesh.rules.capacity,
+      .doubled = true,
+      .packets_per_s = site == nullptr ? 0 : 1e6 * site->mpps_with(1),
+      .ipv6 = std::ranges::any_of(mesh.prefixes, [](const Prefix& one) { return !one.address().is_v4(); })};
 }
 
 Tables::Tables(Memory memory, const TableSizes& sizes)
@@ -52,8 +54,8 @@ Tables::Tables(Memory memory, const TableSizes& sizes)
 
 std::vector<Endpoint> Tables::numbering_for(const config::MeshConfig& mesh) const {
   std::vector<Endpoint> services = services_;
-  for (const auto& service : mesh.services) {
-    if (!service_index(service.endpoint)) services.push_back(service.endpoint);
+  for (const Endpoint& endpoint : mesh.endpoints()) {
+    if (!service_index(endpoint)) services.push_back(endpoint);
   }
   return services;
 }
@@ -65,6 +67,8 @@ void Tables::check(const config::MeshConfig& mesh, const config::Machine& site) 
 void Tables::configure(const config::MeshConfig& mesh, const config::Machine& site, size_t max_packet_bytes) {
   std::vector<Endpoint> services = numbering_for(mesh);
   site_policy_ = make_policy(mesh, site, services, max_packet_bytes);
+  lacks_ipv6_ = site_policy_.ipv6.prefixes.size != 0 && !serves_ipv6(state().geometry);
+  if (lacks_ipv6_) site_policy_.ipv6 = {};
   services_ = std::move(services);
   const config::Site* whole = mesh.find_site(site.site);
   share_limits(whole == nullptr ? 1 : std::max<size_t>(whole->machines.size(), 1));
@@ -81,7 +85,9 @@ std::optional<uint32_t> Tables::service_index(const Endpoint& service) const {
 
 uint64_t Tables::entry_of(const packet::Flow& flow) const {
   const auto index = service_index({ip_address_of(flow.service), flow.service_port});
-  return index ? flow_entry(narrow(flow), *index) : 0;
+  if (!index) return 0;
+  return flow.service.is_v4() ? flow_entry(state().geometry, narrow(flow), *index)
+                              : flow_entry(state().geometry, flow, *index);
 }
 
 bool Tables::add_flow(const packet::Flow& flow) {
@@ -132,14 +138,20 @@ void Tables::set_regulars(std::span<const Prefix> regulars) {
   Regulars& shared = state().regulars;
   std::vector<uint64_t> words(std::size(shared.words));
   std::set<uint8_t, std::greater<>> lengths;
+  std::set<uint8_t, std::greater<>> ipv6_lengths;
   for (const Prefix& prefix : regulars) {
-    const RegularMark mark = mark_of_regular(state(), prefix.address().v4(), prefix.length());
+    const Address address = packet::address_of(prefix.address());
+    const int length = std::min(prefix.length(), 64);
+    const RegularMark mark = prefix.address().is_v4() ? mark_of_regular(state(), address.v4(), length)
+                                                      : mark_of_regular(state(), address, length);
     words[mark.word] |= mark.bits;
-    lengths.insert(prefix.length());
+    (prefix.address().is_v4() ? lengths : ipv6_lengths).insert(length);
   }
   std::ranges::copy(words, shared.words);
   std::ranges::copy(lengths, shared.lengths.entries);
   shared.lengths.size = lengths.size();
+  std::ranges::copy(ipv6_lengths, shared.ipv6_lengths.entries);
+  shared.ipv6_lengths.size = ipv6_lengths.size();
 }
 
 void Tables::fall_silent(const Endpoint& service) {

@@ -21,6 +21,9 @@ class Tables {
   /// Throws as that does.
   void configure(const config::MeshConfig& mesh, const config::Machine& site, size_t max_packet_bytes);
 
+  /// Whether IPv6 is configured and not served, since the tables were made without it.
+  [[nodiscard]] bool lacks_ipv6() const { return lacks_ipv6_; }
+
   void share_limits(size_t machines);
 
   void alive_until(Instant deadline) { store(state().alive_until_ns, to_nanoseconds(deadline)); }
@@ -60,6 +63,7 @@ class Tables {
 
   Memory memory_;
   Policy site_policy_{};
+  bool lacks_ipv6_ = false;
   RuleWriter rules_;
   FlowWriter flows_;
   std::vector<Endpoint> services_;  ///< All that were ever configured, so that an index never changes.

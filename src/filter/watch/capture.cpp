@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "filter/tables/policy.hpp"
 
 namespace seawall::filter {
 
@@ -22,7 +23,6 @@ void CaptureRequest::check() const {
     throw InputError("a capture keeps from {} to {} bytes of each frame", sizeof(packet::EthernetHeader),
                      kMaxSampledBytes);
   }
-  if (!source.address().is_v4()) throw InputError("a capture can select only an IPv4 source");
 }
 
 uint32_t verdicts_named(std::string_view name) {
@@ -45,8 +45,7 @@ Capture::Capture(Sampling& sampling, const CaptureRequest& request, Instant now)
     : sampling_(sampling), request_(request), start_(now) {
   sampling.capture_verdicts = request.verdicts;
   sampling.capture_bytes = request.snap_bytes;
-  sampling.capture_source = {request.source.address().v4(),
-                             static_cast<uint32_t>(~uint64_t{0} << (32 - request.source.length()))};
+  sampling.capture_source = request.source == Prefix() ? Masked<Address>{} : masked(request.source);
   advance(now);
 }
 

@@ -20,7 +20,7 @@ struct CaptureRequest {
   Duration duration = 10s;
   uint32_t snap_bytes = 96;  ///< Enough for the headers.
   uint32_t verdicts = ~0U;   ///< A bit for each.
-  Prefix source;             ///< Frames that are not IPv4 count as from 0.0.0.0.
+  Prefix source;             ///< 0.0.0.0/0 selects every frame.
 
   /// Throws InputError if it is out of bounds.
   void check() const;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "packet/packet.hpp"
+
 namespace seawall::filter {
 namespace {
 
@@ -26,7 +28,7 @@ void TopSources::sample_one_in(uint32_t period) {
 
 void TopSources::add(const Record& sample, Instant now) {
   ++since_adapting_;
-  if (sample.flow.client == 0 || samples_.size() == kMaxSamples) return;
+  if (sample.flow.client == Address() || samples_.size() == kMaxSamples) return;
   samples_.push_back({now, sample.flow.client, period_, sample.frame_bytes, sample.verdict});
 }
 
@@ -45,7 +47,8 @@ std::vector<TopSource> TopSources::top(size_t count, int prefix_length) const {
   };
   absl::flat_hash_map<Prefix, Sums> by_source;
   for (const Sample& sample : samples_) {
-    Sums& sums = by_source[Prefix(IpAddress::from_v4(sample.source), prefix_length)];
+    Sums& sums =
+        by_source[Prefix(ip_address_of(sample.source), prefix_length * (sample.source.is_v4() ? 1 : 2))];
     sums.packets.at(static_cast<size_t>(sample.verdict)) += sample.weight;
     ++sums.samples;
     sums.bytes += static_cast<double>(sample.weight) * sample.frame_bytes;

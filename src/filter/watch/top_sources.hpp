@@ -29,13 +29,14 @@ class TopSources {
   /// Call about ten times a second, after the samples so far have been added.
   void adapt(Instant now);
 
-  /// The busiest networks of `prefix_length` bits, by packets over the last kWindow.
+  /// The busiest networks of `prefix_length` bits, by packets over the last kWindow. IPv6 networks have twice
+  /// as many bits.
   [[nodiscard]] std::vector<TopSource> top(size_t count, int prefix_length) const;
 
  private:
   struct Sample {
     Instant time;
-    uint32_t source;
+    Address source;
     uint32_t weight;
     uint16_t frame_bytes;
     Verdict verdict;

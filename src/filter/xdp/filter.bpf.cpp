@@ -9,41 +9,49 @@ SEAWALL_MAP(seawall_counts, BPF_MAP_TYPE_PERCPU_ARRAY, seawall::filter::kMaxNeig
             sizeof(seawall::filter::Counters));
 SEAWALL_MAP(seawall_clean, BPF_MAP_TYPE_ARRAY_OF_MAPS, seawall::filter::kMaxQueues, 0, 4, 4);
 SEAWALL_MAP(seawall_samples, BPF_MAP_TYPE_RINGBUF, seawall::filter::kSampleRingBytes, 0, 0, 0);
+
+int seawall_sample(xdp_md* context, uint64_t source_high, uint64_t source_low, uint64_t fate, bool is_due);
+int seawall_is_awaited(xdp_md* context, uint64_t ip_offset, uint64_t transport_offset);
 }
 
 namespace seawall::filter {
 namespace {
 
-/// The verifier wants to know the size of a reservation, so there are a few sizes.
-template <uint64_t kRoom>
-bool submit(void* ring, xdp_md* context, const Record& record) {
-  auto* copy = bpf::call<BPF_FUNC_ringbuf_reserve, Record*>(ring, sizeof(Record) + kRoom, uint64_t{0});
-  if (copy == nullptr) return false;
-  *copy = record;
-  const uint64_t bytes = opaque(uint64_t{record.bytes} - 1);
-  if (bytes >= kRoom || bpf::call<BPF_FUNC_xdp_load_bytes>(context, uint64_t{0}, copy + 1, bytes + 1) != 0) {
-    bpf::call<BPF_FUNC_ringbuf_discard>(copy, uint64_t{0});
+/// The verifier wants to know the size of a reservation, so there are a few sizes. `describe` fills the
+/// record in place, since the stack has no room for it.
+template <uint64_t kRoom, class Describe>
+bool submit(void* ring, xdp_md* context, uint64_t size, Describe describe) {
+  auto* record = bpf::call<BPF_FUNC_ringbuf_reserve, Record*>(ring, sizeof(Record) + kRoom, uint64_t{0});
+  if (record == nullptr) return false;
+  describe(*record);
+  const uint64_t last = opaque(size - 1);
+  if (last >= kRoom || bpf::call<BPF_FUNC_xdp_load_bytes>(context, uint64_t{0}, record + 1, last + 1) != 0) {
+    bpf::call<BPF_FUNC_ringbuf_discard>(record, uint64_t{0});
     return false;
   }
-  bpf::call<BPF_FUNC_ringbuf_submit>(copy, uint64_t{0});
+  bpf::call<BPF_FUNC_ringbuf_submit>(record, uint64_t{0});
   return true;
 }
 
-bool forward(xdp_md* context, const Inspection& seen, const Decision& decision, uint32_t link) {
-  const Record record = {.time_ns = decision.time_ns,
-                         .flow = seen.flow,
-                         .bytes = static_cast<uint16_t>(seen.ip_offset + seen.ip_bytes),
-                         .link = static_cast<uint8_t>(link),
-                         .verdict = decision.verdict,
-                         .ip_offset = seen.ip_offset};
+template <class AnyAddress>
+bool forward(xdp_md* context, const Inspection<AnyAddress>& seen, const Decision& decision, uint32_t link) {
+  const uint16_t bytes = seen.ip_offset + seen.ip_bytes;
+  const auto describe = [&](Record& record) {
+    record = {.time_ns = decision.time_ns,
+              .flow = widen(seen.flow),
+              .bytes = bytes,
+              .link = static_cast<uint8_t>(link),
+              .verdict = decision.verdict,
+              .ip_offset = seen.ip_offset};
+  };
   const Queues& queues = XdpMemory::state().queues;
   void* ring = bpf::lookup<void>(&seawall_clean,
                                  packet::range_of(packet::hash_flow(seen.flow, queues.seed), queues.count));
   if (ring == nullptr) return false;
   constexpr uint64_t kEthernetRoom = 24;  // with two VLAN tags
-  if (record.bytes <= 104) return submit<104>(ring, context, record);
-  if (record.bytes <= 616) return submit<616>(ring, context, record);
-  return submit<kEthernetRoom + kMaxForwardedBytes>(ring, context, record);
+  if (bytes <= 104) return submit<104>(ring, context, bytes, describe);
+  if (bytes <= 616) return submit<616>(ring, context, bytes, describe);
+  return submit<kEthernetRoom + kMaxForwardedBytes>(ring, context, bytes, describe);
 }
 
 void sample(xdp_md* context, Record record, bool is_due) {
@@ -59,10 +67,11 @@ void sample(xdp_md* context, Record record, bool is_due) {
   record.is_capture = true;
   record.bytes = record.frame_bytes < sampling.capture_bytes ? record.frame_bytes : sampling.capture_bytes;
   __atomic_fetch_add(&sampling.capture_left, -1, __ATOMIC_RELAXED);
+  const auto describe = [&](Record& copy) { copy = record; };
   if (record.bytes <= kShortSampleBytes) {
-    submit<kShortSampleBytes>(&seawall_samples, context, record);
+    submit<kShortSampleBytes>(&seawall_samples, context, record.bytes, describe);
   } else {
-    submit<kMaxSampledBytes>(&seawall_samples, context, record);
+    submit<kMaxSampledBytes>(&seawall_samples, context, record.bytes, describe);
   }
 }
 
@@ -87,20 +96,67 @@ int transmit(xdp_md* context, uint32_t frame_bytes, uint32_t answer_bytes) {
   return trimmed == 0 ? XDP_TX : XDP_DROP;
 }
 
+template <class AnyAddress>
+Decision decide(const XdpMemory& memory, const Frame& frame, Inspection<AnyAddress>& seen) {
+  if (seen.stranger != 0 && seawall_is_awaited(memory.context, seen.ip_offset, seen.transport_offset) != 0) {
+    seen.verdict = Verdict::host;
+    seen.is_awaited = true;
+  }
+  return Judge(memory, frame, seen).decide();
+}
+
+/// Returns the XDP action.
+template <class AnyAddress>
+int carry_out(const XdpMemory& memory, const Frame& frame, const Inspection<AnyAddress>& seen,
+              Decision decision, uint32_t link) {
+  xdp_md* context = memory.context;
+  if ((is_forwarded(decision.verdict) || decision.is_shown) && !forward(context, seen, decision, link) &&
+      !decision.is_shown) {
+    decision.verdict = Verdict::daemon_busy;
+  }
+  // Multiples of the golden ratio spread evenly, also over traffic that repeats in a pattern.
+  const Sampling& sampling = XdpMemory::state().sampling;
+  const bool is_due =
+      count(*memory.counters, decision, seen.frame_bytes) * 0x9e3779b97f4a7c15 < sampling.share;
+  if (is_due || load(sampling.capture_left) > 0) {
+    const Address source = seen.source;
+    seawall_sample(context, source.high, source.low,
+                   uint64_t{seen.frame_bytes} << 16 | link << 8 | static_cast<uint8_t>(decision.verdict),
+                   is_due);
+  }
+
+  if (!is_answered(decision.verdict)) return decision.verdict == Verdict::host ? XDP_PASS : XDP_DROP;
+  return transmit(context, seen.frame_bytes,
+                  answer_syn(memory, frame, seen, decision.verdict, decision.gateway));
+}
+
+/// An IPv6 frame between its stages. They are functions of their own, since all the calls under way share 512
+/// bytes of stack.
+struct Ipv6Workspace {
+  Inspection<Address> seen;
+  Decision decision;
+
+  static Ipv6Workspace& in(Counters& counters) {
+    static_assert(sizeof(Ipv6Workspace) <= sizeof(counters.workspace));
+    return reinterpret_cast<Ipv6Workspace&>(counters.workspace);
+  }
+};
+
 }  // namespace
 }  // namespace seawall::filter
 
 extern "C" {
 
-[[gnu::noinline]] int seawall_sample(xdp_md* context, uint32_t source, uint32_t frame_bytes,
-                                     uint32_t link_and_verdict, bool is_due) {
+/// `fate` is the frame's size, then a byte for its link and one for its verdict.
+[[gnu::noinline]] int seawall_sample(xdp_md* context, uint64_t source_high, uint64_t source_low,
+                                     uint64_t fate, bool is_due) {
   using namespace seawall::filter;
   Record record;
   __builtin_memset(static_cast<void*>(&record), 0, sizeof(record));
-  record.flow.client = source;
-  record.frame_bytes = frame_bytes;
-  record.link = link_and_verdict >> 8;
-  record.verdict = static_cast<Verdict>(link_and_verdict & 0xff);
+  record.flow.client = {source_high, source_low};
+  record.frame_bytes = fate >> 16;
+  record.link = fate >> 8;
+  record.verdict = static_cast<Verdict>(fate & 0xff);
   sample(context, record, is_due);
   return 0;
 }
@@ -116,6 +172,30 @@ extern "C" {
   return link_by_receiver(XdpMemory::state().links, first_buffer(context));
 }
 
+[[gnu::noinline]] int seawall_inspect_ipv6(xdp_md* context, seawall::filter::Counters* counters,
+                                           uint32_t ip_offset) {
+  using namespace seawall::filter;
+  if (counters == nullptr) return 0;
+  inspect(XdpMemory{context}, first_buffer(context), ip_offset, Ipv6Workspace::in(*counters).seen);
+  return 0;
+}
+
+[[gnu::noinline]] int seawall_decide_ipv6(xdp_md* context, seawall::filter::Counters* counters) {
+  using namespace seawall::filter;
+  if (counters == nullptr) return 0;
+  Ipv6Workspace& work = Ipv6Workspace::in(*counters);
+  work.decision = decide({context, counters}, first_buffer(context), work.seen);
+  return 0;
+}
+
+[[gnu::noinline]] int seawall_carry_out_ipv6(xdp_md* context, seawall::filter::Counters* counters,
+                                             uint32_t link) {
+  using namespace seawall::filter;
+  if (counters == nullptr) return XDP_ABORTED;
+  const Ipv6Workspace& work = Ipv6Workspace::in(*counters);
+  return carry_out({context, counters}, first_buffer(context), work.seen, work.decision, link);
+}
+
 [[gnu::section("xdp.frags")]] int seawall_filter(xdp_md* context) {
   using namespace seawall;
   using namespace seawall::filter;
@@ -126,27 +206,11 @@ extern "C" {
   const XdpMemory memory = {context, bpf::lookup<Counters>(&seawall_counts, link)};
   if (memory.counters == nullptr) return XDP_ABORTED;
 
-  Inspection seen;
+  Inspection<uint32_t> seen;
   inspect(memory, frame, seen);
-  if (seen.stranger != 0 && seawall_is_awaited(context, seen.ip_offset, seen.transport_offset) != 0) {
-    seen.verdict = Verdict::host;
-    seen.is_awaited = true;
-  }
-  Decision decision = Judge(memory, frame, seen).decide();
-  if ((is_forwarded(decision.verdict) || decision.is_shown) && !forward(context, seen, decision, link) &&
-      !decision.is_shown) {
-    decision.verdict = Verdict::daemon_busy;
-  }
-  // Multiples of the golden ratio spread evenly, also over traffic that repeats in a pattern.
-  const bool is_due =
-      count(*memory.counters, decision, seen.frame_bytes) * 0x9e3779b97f4a7c15 < state.sampling.share;
-  if (is_due || load(state.sampling.capture_left) > 0) {
-    seawall_sample(context, seen.source, seen.frame_bytes, link << 8 | static_cast<uint8_t>(decision.verdict),
-                   is_due);
-  }
-
-  if (!is_answered(decision.verdict)) return decision.verdict == Verdict::host ? XDP_PASS : XDP_DROP;
-  return transmit(context, seen.frame_bytes,
-                  answer_syn(memory, frame, seen, decision.verdict, decision.gateway));
+  if (!seen.is_other_family) return carry_out(memory, frame, seen, decide(memory, frame, seen), link);
+  seawall_inspect_ipv6(context, memory.counters, seen.ip_offset);
+  seawall_decide_ipv6(context, memory.counters);
+  return seawall_carry_out_ipv6(context, memory.counters, link);
 }
 }

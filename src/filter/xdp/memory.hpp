@@ -2,6 +2,7 @@
 #pragma once
 
 #include "filter/core/answer.hpp"
+#include "filter/core/regulars.hpp"
 #include "filter/core/syn_limit.hpp"
 #include "filter/xdp/bpf.hpp"
 
@@ -19,7 +20,15 @@ uint64_t seawall_search_rules(uint64_t rules_word, uint32_t source, uint64_t siz
 uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end);
 uint64_t seawall_charge_sender(uint64_t key, uint64_t interval_ns, uint64_t burst_ns, uint64_t now_ns);
 uint64_t seawall_refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns);
-uint64_t seawall_meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight, uint64_t now_ns);
+uint64_t seawall_meter_syn(uint64_t network, uint64_t provider, uint64_t syn_hash, uint64_t weight,
+                           uint64_t now_ns);
+uint64_t seawall_search_ipv6_rules(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t lengths,
+                                   const seawall::filter::Facts* facts);
+uint64_t seawall_consult_tier(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t lengths,
+                              const seawall::filter::Facts* facts);
+uint64_t seawall_find_name(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t length);
+uint32_t seawall_next_tier(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t end);
+uint64_t seawall_is_ipv6_regular(uint64_t high);
 }
 
 namespace seawall::filter {
@@ -57,8 +66,9 @@ struct XdpMemory {
   static bool refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns) {
     return seawall_refund_sender(key, interval_ns, now_ns) != 0;
   }
-  static bool meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight, uint64_t now_ns) {
-    return seawall_meter_syn(client, syn_hash, weight, now_ns) != 0;
+  static bool meter_syn(uint64_t network, uint64_t provider, uint64_t syn_hash, uint64_t weight,
+                        uint64_t now_ns) {
+    return seawall_meter_syn(network, provider, syn_hash, weight, now_ns) != 0;
   }
   static Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) {
     return seawall_consult_prefix(word.bits, key, &facts);
@@ -66,6 +76,20 @@ struct XdpMemory {
   static Decider search_rules(RulesWord word, uint32_t source, uint64_t sizes, const Facts& facts) {
     return seawall_search_rules(word.bits, source, sizes, &facts);
   }
+  static Decider search_rules(RulesWord word, const Address& source, uint32_t lengths, const Facts& facts) {
+    return seawall_search_ipv6_rules(word.bits, source.high, source.low, lengths, &facts);
+  }
+  static uint32_t next_tier(RulesWord word, const Address& source, uint32_t end) {
+    return seawall_next_tier(word.bits, source.high, source.low, end);
+  }
+  static Decider consult_tier(RulesWord word, const Address& source, uint32_t lengths, const Facts& facts) {
+    return seawall_consult_tier(word.bits, source.high, source.low, lengths, &facts);
+  }
+  static uint64_t find_name(RulesWord word, const Ipv6Prefix& prefix) {
+    return seawall_find_name(word.bits, prefix.network.high, prefix.network.low, prefix.length);
+  }
+  static bool is_regular(uint32_t client) { return filter::is_regular(state(), client); }
+  static bool is_regular(const Address& client) { return seawall_is_ipv6_regular(client.high) != 0; }
   [[nodiscard]] Offer read_offer(const Frame& /*frame*/, uint64_t offset, uint64_t end) const {
     return Offer(seawall_read_offer(context, offset, end));
   }
@@ -86,6 +110,34 @@ extern "C" {
   return facts == nullptr ? 0 : search_rules(XdpMemory{}, {rules_word}, source, sizes, *facts);
 }
 
+[[gnu::noinline]] uint64_t seawall_search_ipv6_rules(uint64_t rules_word, uint64_t high, uint64_t low,
+                                                     uint32_t lengths, const seawall::filter::Facts* facts) {
+  using namespace seawall::filter;
+  return facts == nullptr ? 0 : search_rules(XdpMemory{}, {rules_word}, {high, low}, lengths, *facts);
+}
+
+[[gnu::noinline]] uint64_t seawall_consult_tier(uint64_t rules_word, uint64_t high, uint64_t low,
+                                                uint32_t lengths, const seawall::filter::Facts* facts) {
+  using namespace seawall::filter;
+  return facts == nullptr ? 0 : consult_tier(XdpMemory{}, {rules_word}, {high, low}, lengths, *facts);
+}
+
+[[gnu::noinline]] uint32_t seawall_next_tier(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t end) {
+  using namespace seawall::filter;
+  return next_tier(XdpMemory{}, {rules_word}, {high, low}, end);
+}
+
+[[gnu::noinline]] uint64_t seawall_find_name(uint64_t rules_word, uint64_t high, uint64_t low,
+                                             uint32_t length) {
+  using namespace seawall::filter;
+  return find_name(XdpMemory{}, {rules_word}, {{high, low}, length});
+}
+
+[[gnu::noinline]] uint64_t seawall_is_ipv6_regular(uint64_t high) {
+  using namespace seawall::filter;
+  return is_regular(XdpMemory::state(), Address(high, 0)) ? 1 : 0;
+}
+
 [[gnu::noinline]] uint64_t seawall_read_offer(xdp_md* context, uint64_t offset, uint64_t end) {
   using namespace seawall::filter;
   return read_offer(first_buffer(context), offset, end).bits();
@@ -102,10 +154,10 @@ extern "C" {
   return refund_sender(XdpMemory::state(), key, interval_ns, now_ns) ? 1 : 0;
 }
 
-[[gnu::noinline]] uint64_t seawall_meter_syn(uint32_t client, uint64_t syn_hash, uint64_t weight,
-                                             uint64_t now_ns) {
+[[gnu::noinline]] uint64_t seawall_meter_syn(uint64_t network, uint64_t provider, uint64_t syn_hash,
+                                             uint64_t weight, uint64_t now_ns) {
   using namespace seawall::filter;
-  return meter_syn(XdpMemory{}, client, syn_hash, weight, now_ns) ? 1 : 0;
+  return meter_syn(XdpMemory{}, network, provider, syn_hash, weight, now_ns) ? 1 : 0;
 }
 }
 // NOLINTEND(misc-definitions-in-headers)
