@@ -149,14 +149,9 @@ TEST_P(ReusedPorts, OpenANewConnectionThatTheOldOneCannotHarm) {
   if (GetParam() != 0) gateways[0]->supervisor.set_room({}, now);
   settle();
   Call fresh{dial(40000)};
-  from_clients.clear();
   say(fresh.client, "?");
   advance(700ms);  // the old one's time to answer a probe
   auto& accepted = gateways[GetParam()]->accepted;
-  // With a cookie just below the old one, the segment passes for an overtaken one, and is sent again.
-  const std::uint32_t behind = packet::parse_tcp(old_first)->acknowledgement -
-                               packet::parse_tcp(first_with_payload(from_clients))->acknowledgement;
-  if (behind <= 1U << 16) ASSERT_TRUE(in_real_time([&] { return !accepted.empty(); }));
   ASSERT_EQ(accepted.size(), 1);
   fresh.server = std::move(accepted.front());
   char first = 0;
@@ -216,6 +211,9 @@ TEST(Tracker, TellsANewCookieThatLiesCloseToItsOwnFromALateSegment) {
       tracker.surely_fits({.sequence = 8741, .acknowledgement = kCookie + 3001, .flags = packet::kAck}));
   EXPECT_FALSE(
       tracker.surely_fits({.sequence = 30'000, .acknowledgement = kCookie - 900, .flags = packet::kAck}));
+  // The new connection's later segments bear no cookie.
+  EXPECT_FALSE(tracker.fits({.sequence = 30'001, .acknowledgement = kCookie - 900, .flags = packet::kAck}));
+  EXPECT_TRUE(tracker.fits({.sequence = 7401, .acknowledgement = kCookie + 1, .flags = packet::kAck}));
 }
 
 TEST_F(Handshakes, GoToTheNearestOriginWithRoomAndAreThenRefused) {

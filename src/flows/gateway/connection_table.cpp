@@ -78,7 +78,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   const auto known = flows_.find(segment->inbound_flow());
   const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
-      (has_cookie ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
+      (has_cookie || known->second.ports_are_wanted ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
     if (known->second.ports_are_wanted) note_still_in_use(known->second, *segment);
     known->second.way = way;
     known->second.last_heard = now;
@@ -204,7 +204,7 @@ FlowState* ConnectionTable::find_in_use(const packet::Flow& flow) {
 
 // Its client still has this connection, so the handshake that wants its ports was a guess.
 void ConnectionTable::note_still_in_use(FlowState& state, const packet::TcpPacket& segment) {
-  if ((segment.flags & packet::kRst) != 0 || !state.tracker.surely_fits(segment)) return;
+  if ((segment.flags & packet::kRst) != 0) return;
   state.ports_are_wanted = false;
   if (const auto guess = take_silent(segment.inbound_flow())) keys_.spend(guess->handshake);
 }

@@ -25,7 +25,11 @@ bool Tracker::fits(const packet::TcpPacket& segment) const {
   if (!is_between(segment.sequence, received_ - kSequenceSlack, received_ + kSequenceSlack)) return false;
   if ((segment.flags & packet::kRst) != 0) return true;
   if ((segment.flags & packet::kAck) == 0) return false;
-  if (!has_ended()) return is_between(segment.acknowledgement, acknowledged_ - kAcknowledgementSlack, sent_);
+  if (!has_ended()) {
+    // An old acknowledgement with a new sequence number is how a later connection on these ports begins.
+    const std::uint32_t slack = is_after(segment.sequence, client_sent_) ? 0 : kAcknowledgementSlack;
+    return is_between(segment.acknowledgement, acknowledged_ - slack, sent_);
+  }
   // The socket may be gone, and the kernel's reset would then end a new connection on the same ports.
   return is_between(segment.acknowledgement, acknowledged_, sent_) &&
          !((client_finished_ || client_reset_) && is_after(segment.sequence, client_sent_));

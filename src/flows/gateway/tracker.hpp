@@ -20,8 +20,8 @@ class Tracker {
 
   /// Whether a segment from the client can belong to this connection.
   [[nodiscard]] bool fits(const packet::TcpPacket& segment) const;
-  /// A stricter test, for a segment that also bears a valid cookie. One gateway's cookies lie within 2^21 of
-  /// each other, so a new connection on the same ports would often pass fits().
+  /// A stricter test, for when a valid cookie has come on these ports. One gateway's cookies lie within 2^21
+  /// of each other, so the new connection would often pass fits().
   [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
   /// Whether a segment that does not fit is still this connection's own, and only long overtaken.
   [[nodiscard]] bool is_late(const packet::TcpPacket& segment) const;
