@@ -1,1 +1,1 @@
-seawall_library(flows config packet node)
+seawall_library(flows config netlink packet node)

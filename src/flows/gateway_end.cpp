@@ -56,7 +56,8 @@ std::string GatewayEnd::bequeath() {
   Publisher& publisher = parts_->logic.publisher();
   publisher.retire(Clock::now(), true);
   std::string flows;
-  for (const auto& [flow, cookie] : publisher.run().flows) append_change(flows, true, flow, cookie);
+  publisher.run().flows.for_each(
+      [&](const packet::Flow& flow, std::uint32_t cookie) { append_change(flows, true, flow, cookie); });
   return flows;
 }
 

@@ -1,6 +1,6 @@
 // What travels between a site and a gateway: one IP packet in each sealed datagram, behind two bytes.
 //
-//   | address family (4 bits) | kind (4 bits) | link (8 bits) | IP packet ... |
+//   | kind (8 bits) | link (8 bits) | IP packet ... |
 #pragma once
 
 #include <algorithm>
@@ -9,13 +9,20 @@
 
 #include "mesh/mesh.hpp"
 #include "packet/flow_hash.hpp"
+#include "packet/packet.hpp"
 
 namespace seawall::flows {
 
 using mesh::NodeId;
 
-/// The longest IP packet in a tunnel, which makes the MSS 1,340.
+/// The longest IP packet in a tunnel, which makes the MSS 1,340 on IPv4 and 1,320 on IPv6.
 constexpr size_t kMaxPacketBytes = 1380;
+
+/// Lowers a cookie's MSS to what the tunnel carries in the flow's family.
+constexpr std::uint16_t fit_mss(std::uint16_t mss, const packet::Flow& flow) {
+  return std::min<size_t>(
+      mss, kMaxPacketBytes - packet::ip_header_bytes(flow.service) - sizeof(packet::TcpHeader));
+}
 
 /// An index into a site's neighbours. The gateway echoes it, so a reply leaves the way its request came.
 using Link = std::uint8_t;
@@ -35,7 +42,6 @@ struct Frame {
     dead_end,  ///< To a gateway, with no packet, twice a second: a reply for this link may not get out.
     short_of_cpu,  ///< To a gateway, with no packet, while it lasts: spare the sender probes and nudges.
   };
-  static constexpr std::uint8_t kIpv4 = 4;  ///< The only family so far.
   static constexpr size_t kHeaderBytes = 2;
 
   Kind kind = Kind::segment;
@@ -45,8 +51,8 @@ struct Frame {
 static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 
 inline std::optional<Frame> parse_frame(ByteView payload) {
-  if (payload.size() < Frame::kHeaderBytes || payload[0] >> 4 != Frame::kIpv4) return std::nullopt;
-  const auto kind = static_cast<Frame::Kind>(payload[0] & 15);
+  if (payload.size() < Frame::kHeaderBytes) return std::nullopt;
+  const auto kind = static_cast<Frame::Kind>(payload[0]);
   if (kind > Frame::Kind::short_of_cpu) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
@@ -68,7 +74,7 @@ inline double connections_of_shard(const mesh::Mesh& mesh, const config::MeshCon
 inline void send_frame(mesh::Mesh& mesh, mesh::Address to, const Frame& frame) {
   if (frame.ip.size() > kMaxPacketBytes) return;
   std::array<std::uint8_t, Frame::kHeaderBytes + kMaxPacketBytes> buffer;
-  buffer[0] = Frame::kIpv4 << 4 | static_cast<std::uint8_t>(frame.kind);
+  buffer[0] = static_cast<std::uint8_t>(frame.kind);
   buffer[1] = frame.link;
   std::ranges::copy(frame.ip, buffer.begin() + Frame::kHeaderBytes);
   mesh.send_datagram(to, mesh::Topic::tunnel, ByteView(buffer).first(Frame::kHeaderBytes + frame.ip.size()));

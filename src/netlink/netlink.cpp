@@ -11,13 +11,13 @@ constexpr size_t kRequestBytes = 256;
 /// The most that the kernel puts in one datagram of a dump.
 constexpr size_t kReplyBytes = size_t{32} << 10;
 
+}  // namespace
+
 Socket open_socket(int bus, int flags) {
   Socket socket(mnl_socket_open2(bus, flags | SOCK_CLOEXEC), mnl_socket_close);
   check_errno(socket ? mnl_socket_bind(socket.get(), 0, MNL_SOCKET_AUTOPID) : -1, "open a netlink socket");
   return socket;
 }
-
-}  // namespace
 
 Request::Request(std::uint16_t type, std::uint16_t flags, ByteView body)
     : buffer_(kRequestBytes), header_(mnl_nlmsg_put_header(buffer_.data())) {
@@ -31,8 +31,7 @@ void Request::add(std::uint16_t attribute, ByteView value) {
     throw Error("a netlink request is too long");
 }
 
-bool Request::send(int bus, const std::function<void(const nlmsghdr&)>& take) {
-  const Socket socket = open_socket(bus, 0);
+bool Request::send(const Socket& socket, const std::function<void(const nlmsghdr&)>& take) {
   check_errno(mnl_socket_sendto(socket.get(), header_, header_->nlmsg_len), "ask the kernel");
   std::vector<nlmsghdr> buffer(kReplyBytes / sizeof(nlmsghdr));
   while (true) {

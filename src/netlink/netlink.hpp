@@ -13,6 +13,9 @@ namespace seawall::netlink {
 
 using Socket = std::unique_ptr<mnl_socket, decltype(&mnl_socket_close)>;
 
+/// It speaks for the network namespace that the calling thread is in now.
+Socket open_socket(int bus, int flags = 0);
+
 class Request {
  public:
   template <class Body>
@@ -23,7 +26,10 @@ class Request {
 
   void add(std::uint16_t attribute, ByteView value);
   /// Passes each reply to `take`. Returns false if the kernel answers with an error.
-  bool send(int bus, const std::function<void(const nlmsghdr&)>& take);
+  bool send(const Socket& socket, const std::function<void(const nlmsghdr&)>& take);
+  bool send(int bus, const std::function<void(const nlmsghdr&)>& take) {
+    return send(open_socket(bus), take);
+  }
 
  private:
   Request(std::uint16_t type, std::uint16_t flags, ByteView body);

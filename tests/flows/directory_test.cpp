@@ -25,6 +25,20 @@ Update change(std::uint32_t run, bool opened, const packet::Flow& flow, std::uin
   return update;
 }
 
+TEST(Changes, OfBothFamiliesMixAndTheStoredFormOfIpv4Stays) {
+  constexpr packet::Flow kIpv6Flow = {{5, 6}, {7, 8}, 9, 10};
+  std::string bytes;
+  append_change(bytes, true, kFlow, 5);
+  EXPECT_EQ(bytes, std::string("\1\0\0\0\1\0\0\0\2\0\3\0\4\0\0\0\5", 17));
+  append_change(bytes, false, kIpv6Flow, 11);
+  append_change(bytes, true, kFlow, 12);
+  const std::vector<Change> changes = read_changes(bytes);
+  ASSERT_EQ(changes.size(), 3);
+  EXPECT_TRUE(!changes[1].opened && changes[1].flow == kIpv6Flow && changes[1].cookie == 11);
+  EXPECT_TRUE(changes[2].opened && changes[2].flow == kFlow && changes[2].cookie == 12);
+  EXPECT_EQ(read_changes(bytes.substr(0, 17 + 40)).size(), 1);
+}
+
 TEST(Directory, KeepsANewerFlowThroughALateClose) {
   for (const std::uint32_t newer_run : {1, 2}) {
     Directory directory([](const auto&, const auto&, bool) {});
@@ -40,14 +54,16 @@ TEST(Directory, KeepsANewerFlowThroughALateClose) {
 
 TEST(Directory, MatchesItsGatewayAfterSessionsBreakInMidSnapshot) {
   Random random(1);
-  Directory::Flows truth;
+  FlowCookies truth;
   Directory directory([&](const packet::Flow& flow, const Claim&, bool added) {
     if (!added) EXPECT_FALSE(truth.contains(flow)) << "a living flow vanished for a moment";
   });
   for (int session = 0; session < 12; ++session) {
     for (int step = 0; step < 60'000; ++step) {
-      const packet::Flow flow = {.client = static_cast<std::uint32_t>(random.below(200'000))};
-      if (truth.erase(flow) == 0) truth[flow] = random();
+      const auto number = static_cast<std::uint32_t>(random.below(200'000));
+      const packet::Flow flow =
+          number % 3 == 0 ? packet::Flow{{1, number}, {2, 0}} : packet::Flow{.client = number};
+      if (!truth.erase(flow)) truth.set(flow, random());
     }
     const bool breaks = session % 3 == 1;
     make_snapshot({1}, {.flows = truth}, kNow, [&](const Update& update) {

@@ -36,12 +36,17 @@ class ClientKinds : public Rig, public testing::WithParamInterface<std::vector<s
 
 TEST_P(ClientKinds, CarryBulkBothWaysInFullSegments) {
   for (const std::string& feature : GetParam()) outside.set("ipv4/tcp_" + feature, "0");
-  const Call made = call();
-  EXPECT_TRUE(carries(made.client, made.server.socket, noise(1'000'000)));
-  EXPECT_TRUE(carries(made.server.socket, made.client, noise(1'000'001)));
-  EXPECT_EQ(std::ranges::max(to_clients, {}, &Bytes::size).size(), kMaxPacketBytes);
-  EXPECT_EQ(std::ranges::max(from_clients, {}, &Bytes::size).size(), kMaxPacketBytes);
-  EXPECT_EQ(made.server.caller.client.address.to_string(), "198.51.100.7");
+  for (const std::string_view client : {"198.51.100.7", "2001:db8:c::7"}) {
+    over_ipv6 = client.find(':') != client.npos;
+    const Call made = call();
+    to_clients.clear();
+    from_clients.clear();
+    EXPECT_TRUE(carries(made.client, made.server.socket, noise(1'000'000)));
+    EXPECT_TRUE(carries(made.server.socket, made.client, noise(1'000'001)));
+    EXPECT_EQ(std::ranges::max(to_clients, {}, &Bytes::size).size(), kMaxPacketBytes);
+    EXPECT_EQ(std::ranges::max(from_clients, {}, &Bytes::size).size(), kMaxPacketBytes);
+    EXPECT_EQ(made.server.caller.client.address.to_string(), client);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(
@@ -297,15 +302,18 @@ class RaisedMss : public Rig {
 };
 
 TEST_F(RaisedMss, CarriesLongSegmentsFromTheFirstOn) {
-  const UniqueFd client = dial();
-  say(client, noise(4000));
-  ::shutdown(client.get(), SHUT_WR);
-  settle();
-  EXPECT_EQ(std::ranges::max(from_clients, {}, &Bytes::size).size(), 1492);
-  ASSERT_EQ(gateways[0]->accepted.size(), 1);
-  std::string received(5000, '\0');
-  received.resize(std::max<ssize_t>(0, gateways[0]->accepted[0].socket.read(received)));
-  EXPECT_TRUE(received == noise(4000));
+  for (const size_t earlier : {0, 1}) {
+    over_ipv6 = earlier == 1;
+    const UniqueFd client = dial();
+    say(client, noise(4000));
+    ::shutdown(client.get(), SHUT_WR);
+    settle();
+    EXPECT_EQ(std::ranges::max(from_clients, {}, &Bytes::size).size(), over_ipv6 ? 1500 : 1492);
+    ASSERT_EQ(gateways[0]->accepted.size(), earlier + 1);
+    std::string received(5000, '\0');
+    received.resize(std::max<ssize_t>(0, gateways[0]->accepted.back().socket.read(received)));
+    EXPECT_TRUE(received == noise(4000));
+  }
 }
 
 TEST_F(RaisedMss, DoesNotHideDamageBehindAFreshChecksum) {

@@ -29,7 +29,10 @@ class OldFlows : public RigOnEitherTcp {
     ASSERT_TRUE(eventually([&] { return packet::parse_tcp(from_clients.back())->acknowledgement == end; }));
   }
   std::uint32_t cookie_at(size_t gateway) {
-    return gateways[gateway]->supervisor.publisher().run().flows.begin()->second;
+    std::uint32_t only = 0;
+    gateways[gateway]->supervisor.publisher().run().flows.for_each(
+        [&](const packet::Flow&, std::uint32_t cookie) { only = cookie; });
+    return only;
   }
   /// Shows a site the client's last segment, as it would be once the answers have run past another cookie.
   void acknowledge_past(std::uint32_t cookie) {

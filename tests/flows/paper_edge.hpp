@@ -92,7 +92,7 @@ inline void PaperEdge::answer(const packet::TcpPacket& syn) {
                             .sign(keys[slot].keys[keys[slot].signing], syn.inbound_flow(), syn.sequence);
     reply.flags = packet::kSyn | packet::kAck;
     reply.sequence = cookie.value();
-    reply.options = {.mss = kMaxPacketBytes - 40, .sack_permitted = cookie.options().sack};
+    reply.options = {.mss = fit_mss(UINT16_MAX, syn.inbound_flow()), .sack_permitted = cookie.options().sack};
     if (cookie.options().window_scale != filter::kNoWindowScale)
       reply.options.window_scale = filter::kServerWindowScale;
     if (syn.options.timestamps)

@@ -4,14 +4,17 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <thread>
 
+#include "base/asio_address.hpp"
 #include "base/error.hpp"
 
 namespace seawall::flows {
 namespace {
 
 const Endpoint kService = *Endpoint::parse("203.0.113.1:443");
+const Endpoint kIpv6Service = *Endpoint::parse("[2001:db8::1]:443");
 
 config::Member member(config::Role role, const std::string& name, double longitude) {
   return {.name = name, .id = config::node_id(name), .role = role, .location = {0, longitude}};
@@ -79,7 +82,7 @@ Rig::Controller::Controller(Rig& rig, size_t index)
       witness(mesh, rig.config) {}
 
 Rig::Rig() {
-  config.services = {{.name = "pay", .endpoint = kService}};
+  config.services = {{.name = "pay", .endpoint = kService, .second_address = kIpv6Service.address}};
   for (size_t i = 0; i < kCount; ++i) {
     const auto step = static_cast<double>(i);
     config.sites.push_back({.machines = {{member(config::Role::site, fmt::format("site{}", i), -step)}}});
@@ -89,7 +92,8 @@ Rig::Rig() {
   }
   outside.set("ipv4/tcp_invalid_ratelimit", "0");  // probes come on virtual time
   outside.configure({"link set uplink addrgenmode none", "address add 198.51.100.7/32 dev uplink",
-                     "link set uplink txqueuelen 16384 up", "route add default dev uplink"});
+                     "link set uplink txqueuelen 16384 up", "route add default dev uplink",
+                     "address add 2001:db8:c::7/128 dev uplink nodad", "route add ::/0 dev uplink"});
   for (size_t i = 0; i < kCount; ++i) {
     join(controllers.emplace_back(std::make_unique<Controller>(*this, i))->mesh);
     start_gateway(i);
@@ -282,15 +286,23 @@ bool Rig::in_real_time(const std::function<bool()>& condition) {
   });
 }
 
+packet::Flow Rig::flow_from(std::uint16_t port) const {
+  const Endpoint& service = over_ipv6 ? kIpv6Service : kService;
+  return {packet::address_of(*IpAddress::parse(over_ipv6 ? "2001:db8:c::7" : "198.51.100.7")),
+          packet::address_of(service.address), port, service.port};
+}
+
 UniqueFd Rig::dial(std::uint16_t port) {
-  UniqueFd socket = outside.open_socket(SOCK_STREAM);
+  using SocketAddress = boost::asio::ip::tcp::endpoint;
+  const auto to = to_asio<SocketAddress>(over_ipv6 ? kIpv6Service : kService);
+  UniqueFd socket;
+  outside.visit(
+      [&] { socket.reset(::socket(to.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); });
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  const sockaddr_in from = {.sin_family = AF_INET, .sin_port = htons(port)};
-  check_errno(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&from), sizeof from), "bind a client");
-  const sockaddr_in to = {
-      .sin_family = AF_INET, .sin_port = htons(kService.port), .sin_addr = {htonl(kService.address.v4())}};
-  std::ignore = ::connect(socket.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  const SocketAddress from(to.protocol(), port);
+  check_errno(::bind(socket.get(), from.data(), from.size()), "bind a client");
+  std::ignore = ::connect(socket.get(), to.data(), to.size());
   pollfd connected = {.fd = socket.get(), .events = POLLOUT};
   EXPECT_TRUE(eventually([&] { return ::poll(&connected, 1, 0) > 0; }));
   return socket;

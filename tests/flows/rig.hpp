@@ -84,6 +84,8 @@ class Rig : public testing::Test {
   /// The same, while virtual time runs about as fast as the kernels' clocks.
   [[nodiscard]] bool in_real_time(const std::function<bool()>& condition);
 
+  /// The flow of a client that dials from that port.
+  [[nodiscard]] packet::Flow flow_from(std::uint16_t port) const;
   /// Connects, and sends nothing.
   UniqueFd dial(std::uint16_t port = 0);
   /// Connects, and has one exchange with the gateway.
@@ -103,6 +105,7 @@ class Rig : public testing::Test {
   static bool was_reset(AnySocket socket) { return socket.was_reset(); }
   void inject(size_t site, ByteView ip);
 
+  bool over_ipv6 = false;  ///< For clients that dial from now on.
   TcpKind tcp_kind = TcpKind::hybrid;
   double idle_share = 1;
   size_t max_sockets = 10'000;
@@ -142,16 +145,26 @@ class Rig : public testing::Test {
   std::uint64_t ticks_ = 0;
 };
 
-/// Runs each test twice. Instantiate it with kEitherTcp.
-class RigOnEitherTcp : public Rig, public testing::WithParamInterface<TcpKind> {
- protected:
-  RigOnEitherTcp() { tcp_kind = GetParam(); }
+struct Stack {
+  TcpKind kind = TcpKind::hybrid;
+  bool is_ipv6 = false;
 };
 
-inline const auto kEitherTcp = testing::Values(TcpKind::hybrid, TcpKind::kernel);
+/// Runs each test several times. Instantiate it with kEitherTcp or kEitherTcpAndFamily.
+class RigOnEitherTcp : public Rig, public testing::WithParamInterface<Stack> {
+ protected:
+  RigOnEitherTcp() {
+    tcp_kind = GetParam().kind;
+    over_ipv6 = GetParam().is_ipv6;
+  }
+};
 
-inline std::ostream& operator<<(std::ostream& out, TcpKind kind) {
-  return out << (kind == TcpKind::kernel ? "kernel" : "hybrid");
+inline const auto kEitherTcp = testing::Values(Stack{TcpKind::hybrid}, Stack{TcpKind::kernel});
+inline const auto kEitherTcpAndFamily =
+    testing::Values(Stack{TcpKind::hybrid}, Stack{TcpKind::kernel}, Stack{TcpKind::hybrid, true});
+
+inline std::ostream& operator<<(std::ostream& out, const Stack& stack) {
+  return out << (stack.kind == TcpKind::kernel ? "kernel" : "hybrid") << (stack.is_ipv6 ? "_on_ipv6" : "");
 }
 
 }  // namespace seawall::flows

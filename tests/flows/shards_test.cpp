@@ -17,9 +17,8 @@ class Shards : public RigOnEitherTcp {
 
   /// A client's port that no other call has had.
   std::uint16_t port_of_shard(size_t shard) {
-    const Endpoint& service = config.services[0].endpoint;
     while (true) {
-      const packet::Flow flow{0xc6336407, service.address.v4(), ++last_port_, service.port};
+      const packet::Flow flow = flow_from(++last_port_);
       if (lane_of(sites[0]->mesh, gateways[0]->mesh.self(), flow).lane == mesh::packet_lane(shard))
         return last_port_;
     }
@@ -37,7 +36,7 @@ class Shards : public RigOnEitherTcp {
   std::uint16_t last_port_ = 20000;
 };
 
-INSTANTIATE_TEST_SUITE_P(On, Shards, kEitherTcp);
+INSTANTIATE_TEST_SUITE_P(On, Shards, kEitherTcpAndFamily);
 
 TEST_P(Shards, KeepTheirFlowsThroughAMove) {
   const Call first = call(0, port_of_shard(0));

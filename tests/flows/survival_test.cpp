@@ -9,7 +9,7 @@ namespace {
 
 using Connections = RigOnEitherTcp;
 
-INSTANTIATE_TEST_SUITE_P(On, Connections, kEitherTcp);
+INSTANTIATE_TEST_SUITE_P(On, Connections, kEitherTcpAndFamily);
 
 TEST_P(Connections, MoveToASiteThatHasNeverSeenThem) {
   const Call made = call();
@@ -106,7 +106,8 @@ TEST_P(Connections, FindTheMtuOfASmallPathThroughAnySite) {
   const Call made = call();
   delivers = [&](ByteView ip) {
     if (ip.size() <= kPathMtu) return true;
-    const packet::Ip router = {.source = 0xc0000201, .destination = packet::parse_ip(ip)->ip.source};
+    const packet::Ip router = {.source = over_ipv6 ? packet::Address(0x2001'0db8'000f'0000, 1) : 0xc0000201,
+                               .destination = packet::parse_ip(ip)->ip.source};
     inject(2, packet::build_too_big(router, kPathMtu, ip));
     return false;
   };

@@ -1,41 +1,25 @@
-// Opened and closed flows as they travel: 17 bytes each, in network order.
+// Opened and closed flows as they travel and are stored: 17 bytes each for IPv4 and 41 for IPv6, in network
+// order.
+//
+//   | 1 if opened, plus 2 for IPv6 | client | service | client's port | service's port | cookie |
 #pragma once
 
-#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
-#include "packet/headers.hpp"
+#include "packet/address.hpp"
 
 namespace seawall::flows {
 
 struct Change {
-  std::uint8_t opened;
-  packet::Be32 client;
-  packet::Be32 service;
-  packet::Be16 client_port;
-  packet::Be16 service_port;
-  packet::Be32 cookie;  ///< Tells this connection from others on the same ports.
-
-  [[nodiscard]] packet::Flow flow() const {
-    return {uint32_t{client}, uint32_t{service}, client_port, service_port};
-  }
+  bool opened = false;
+  packet::Flow flow;
+  std::uint32_t cookie = 0;  ///< Tells this connection from others on the same ports.
 };
-static_assert(sizeof(Change) == 17 && alignof(Change) == 1);
 
-inline void append_change(std::string& changes, bool opened, const packet::Flow& flow, std::uint32_t cookie) {
-  Change change{.opened = opened};
-  change.client = flow.client.v4();
-  change.service = flow.service.v4();
-  change.client_port = flow.client_port;
-  change.service_port = flow.service_port;
-  change.cookie = cookie;
-  changes.append(reinterpret_cast<const char*>(&change), sizeof change);
-}
-
-/// Ignores a partial change at the end.
-inline std::span<const Change> view_changes(std::string_view changes) {
-  return {reinterpret_cast<const Change*>(changes.data()), changes.size() / sizeof(Change)};
-}
+void append_change(std::string& changes, bool opened, const packet::Flow& flow, std::uint32_t cookie);
+/// Stops at a change that is cut short or malformed.
+std::vector<Change> read_changes(std::string_view changes);
 
 }  // namespace seawall::flows

@@ -17,16 +17,16 @@ void Directory::apply(const Update& update, Instant now) {
   }
   // Older flows stay in force until the snapshot is whole, so a new session costs no packet.
   if (update.begins_snapshot()) run.unconfirmed = run.flows;
-  const bool is_ipv4 = update.family() == v1::DirectoryMessage::IPV4;
-  for (const Change& change : view_changes(is_ipv4 ? std::string_view(update.changes()) : "")) {
-    if (change.opened != 0) {
-      open(id, run, change.flow(), change.cookie);
+  for (const Change& change : read_changes(update.changes())) {
+    if (change.opened) {
+      open(id, run, change.flow, change.cookie);
     } else {
-      close(id, run, change.flow(), change.cookie);
+      close(id, run, change.flow, change.cookie);
     }
   }
   if (update.ends_snapshot() && run.unconfirmed) {
-    for (const auto& [flow, cookie] : *run.unconfirmed) close(id, run, flow, cookie);
+    run.unconfirmed->for_each(
+        [&](const packet::Flow& flow, std::uint32_t cookie) { close(id, run, flow, cookie); });
     run.unconfirmed.reset();
     run.complete = true;
     run.awaited = false;
@@ -40,19 +40,16 @@ void Directory::open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t
     return claim.cookie == cookie && !runs_.at(claim.run).ended;
   };
   if (run.ended && std::ranges::any_of(find(flow), has_inherited)) return;
-  run.flows.insert_or_assign(flow, cookie);
+  run.flows.set(flow, cookie);
   observer_(flow, {id, cookie}, true);
   if (run.ended) return;
   for (auto& [other_id, other] : runs_) {
-    if (other.ended && other.flows.erase(flow) > 0) observer_(flow, {other_id}, false);
+    if (other.ended && other.flows.erase(flow)) observer_(flow, {other_id}, false);
   }
 }
 
 void Directory::close(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie) {
-  const auto found = run.flows.find(flow);
-  if (found == run.flows.end() || found->second != cookie) return;
-  run.flows.erase(found);
-  observer_(flow, {id, cookie}, false);
+  if (run.flows.erase(flow, cookie)) observer_(flow, {id, cookie}, false);
 }
 
 void Directory::begin_session(NodeId gateway, RunId run, Instant now) {
@@ -81,11 +78,10 @@ void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, 
   for (const auto& [end, id] : by_end) {
     if (count == most) return;
     Run& run = runs_.at(id);
-    for (auto flow = run.flows.begin(); flow != run.flows.end() && count < most; ++count) {
-      const auto [key, cookie] = *flow;
-      run.flows.erase(flow++);
-      observer_(key, {id, cookie}, false);
-    }
+    count +=
+        run.flows.erase_some(most - count, [this, id = id](const packet::Flow& flow, std::uint32_t cookie) {
+          observer_(flow, {id, cookie}, false);
+        });
     if (with_runs && run.flows.empty()) runs_.erase(id);
   }
 }
@@ -95,8 +91,7 @@ Claims Directory::find(const packet::Flow& flow) const {
   for (const auto& [id, run] : runs_) run.flows.prefetch(flow);
   Claims claims;
   for (const auto& [id, run] : runs_) {
-    if (const auto found = run.flows.find(flow); found != run.flows.end())
-      claims.push_back({id, found->second});
+    if (const auto cookie = run.flows.find(flow)) claims.push_back({id, *cookie});
   }
   return claims;
 }
@@ -147,12 +142,12 @@ void make_snapshot(RunId id, const Directory::Run& run, Instant now,
   Update update = header;
   add_keys(update, run.keys);
   update.set_begins_snapshot(true);
-  for (const auto& [flow, cookie] : run.flows) {
+  run.flows.for_each([&](const packet::Flow& flow, std::uint32_t cookie) {
     append_change(*update.mutable_changes(), true, flow, cookie);
-    if (update.changes().size() < kChunkBytes) continue;
+    if (update.changes().size() < kChunkBytes) return;
     emit(update);
     update = header;
-  }
+  });
   update.set_ends_snapshot(true);
   emit(update);
 }

@@ -5,7 +5,6 @@
 // order between them, and one's late "closed" cannot touch another's newer flow on the same ports.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <functional>
@@ -13,6 +12,7 @@
 #include <optional>
 
 #include "filter/cookie.hpp"
+#include "flows/directory/flow_cookies.hpp"
 #include "flows/flows.pb.h"
 #include "mesh/mesh.hpp"
 #include "packet/headers.hpp"
@@ -39,8 +39,6 @@ using Claims = absl::InlinedVector<Claim, 2>;
 
 class Directory {
  public:
-  using Flows = absl::flat_hash_map<packet::Flow, std::uint32_t>;
-
   /// How long the flows of an ended run are kept, so that their clients can be reset.
   static constexpr Duration kAfterlife = 30min;
   /// How long its clients are spared that for a successor. It outlasts a site's RecentFlows.
@@ -48,14 +46,15 @@ class Directory {
 
   struct Run {
     NodeId gateway;
-    Flows flows;
+    FlowCookies flows;
     filter::CookieKeys keys;
     std::uint64_t position = 0;
     bool complete = false;       ///< A whole snapshot has arrived.
     bool awaited = false;        ///< A new session has begun, and its snapshot is still to come.
     bool is_bequeathed = false;  ///< It has ended in a hand-over, within kSuccession.
     std::optional<Instant> ended;
-    std::optional<Flows> unconfirmed;  ///< While a snapshot arrives: older flows that it has yet to repeat.
+    std::optional<FlowCookies>
+        unconfirmed;  ///< While a snapshot arrives: older flows that it has yet to repeat.
   };
 
   /// Called after a claim has been added or removed. It must not change the directory.

@@ -14,15 +14,12 @@ constexpr size_t kMostRequestsOfOnePeer = 64;
 }  // namespace
 
 void Publisher::open(const packet::Flow& flow, std::uint32_t cookie) {
-  own_.flows.insert_or_assign(flow, cookie);
+  own_.flows.set(flow, cookie);
   append_change(pending_, true, flow, cookie);
 }
 
 void Publisher::close(const packet::Flow& flow, std::uint32_t cookie) {
-  const auto found = own_.flows.find(flow);
-  if (found == own_.flows.end() || found->second != cookie) return;
-  own_.flows.erase(found);
-  append_change(pending_, false, flow, cookie);
+  if (own_.flows.erase(flow, cookie)) append_change(pending_, false, flow, cookie);
 }
 
 void Publisher::flush() {

@@ -25,13 +25,13 @@ size_t ClosedFlows::excess(size_t flows, size_t table) {
 }
 
 void ClosedFlows::add(const packet::Flow& flow, const FlowState& state) {
-  by_source_.emplace(std::tuple(flow.client.v4(), state.closed, state.id), flow);
-  count(flow.client.v4(), 1);
+  by_source_.emplace(std::tuple(source_of(flow), state.closed, state.id), flow);
+  count(source_of(flow), 1);
   reminders_.emplace(state.closed + kFirstWait, Reminder{flow, state.id, kFirstWait});
 }
 
 void ClosedFlows::remove(const packet::Flow& flow, const FlowState& state) {
-  if (by_source_.erase(std::tuple(flow.client.v4(), state.closed, state.id)) > 0) count(flow.client.v4(), -1);
+  if (by_source_.erase(std::tuple(source_of(flow), state.closed, state.id)) > 0) count(source_of(flow), -1);
 }
 
 void ClosedFlows::count(Source source, int change) {

@@ -36,10 +36,10 @@ class ClosedFlows {
   void tick(Instant now);
 
  private:
-  using Source = std::uint32_t;
+  using Source = packet::Address;
   using BySource = absl::btree_map<std::tuple<Source, Instant, FlowId>, packet::Flow>;
   struct Holding {
-    Source source = 0;
+    Source source;
     size_t count = 0;
     Instant oldest;
 

@@ -34,7 +34,7 @@ TcpState state_after(const Handshake& handshake, const packet::TcpPacket& first)
   TcpState state{.flow = handshake.flow,
                  .acknowledged = handshake.cookie.value() + 1,
                  .received = handshake.client_isn + 1,
-                 .mss = agreed.mss,
+                 .mss = fit_mss(agreed.mss, handshake.flow),
                  .sack = agreed.sack};
   if (agreed.window_scale != filter::kNoWindowScale) {
     state.client_scale = agreed.window_scale;
@@ -78,7 +78,8 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   const auto known = flows_.find(segment->inbound_flow());
   const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
-      (has_cookie || known->second.ports_are_wanted ? known->second.tracker.surely_fits(*segment) : known->second.tracker.fits(*segment))) {
+      (has_cookie || known->second.ports_are_wanted ? known->second.tracker.surely_fits(*segment)
+                                                    : known->second.tracker.fits(*segment))) {
     if (known->second.ports_are_wanted) note_still_in_use(known->second, *segment);
     known->second.way = way;
     known->second.last_heard = now;
@@ -160,19 +161,18 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
   if (found != silent_.end() && found->second.handshake.cookie.value() == handshake.cookie.value()) {
     return !found->second.probed;
   }
-  // So many from one address are no lucky forgeries. Once open, admission charges them to their source.
-  const auto held = silent_by_source_.find(handshake.flow.client.v4());
+  // So many from one source are no lucky forgeries. Once open, admission charges them to their source.
+  const auto held = silent_by_source_.find(source_of(handshake.flow));
   if (held != silent_by_source_.end() && held->second >= source_share() &&
       find_in_use(handshake.flow) == nullptr)
     return false;
   // With no room to wait, nothing is lost: the client's first data bears the cookie again.
   if (silent_reminders_.size() < kSilentShare * connections_of_shard(mesh_, config_)) {
     if (silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now}).second)
-      ++silent_by_source_[handshake.flow.client.v4()];
+      ++silent_by_source_[source_of(handshake.flow)];
     // With passthrough the client may be waiting for the server to speak, so it is probed at once.
-    const auto service =
-        std::ranges::find(config_.services, service_of(handshake.flow), &config::Service::endpoint);
-    const bool may_listen = service != config_.services.end() && service->protocol == config::Protocol::tcp;
+    const config::Service* service = config_.find_service(service_of(handshake.flow));
+    const bool may_listen = service != nullptr && service->protocol == config::Protocol::tcp;
     silent_reminders_.emplace(now + (may_listen ? Duration() : StallWatch::kVisitPeriod),
                               Reminder{handshake.flow, handshake.cookie.value()});
     if (FlowState* holder = find_in_use(handshake.flow)) {
@@ -186,7 +186,7 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
 std::optional<ConnectionTable::Silent> ConnectionTable::take_silent(const packet::Flow& flow) {
   const auto node = silent_.extract(flow);
   if (node.empty()) return std::nullopt;
-  if (--silent_by_source_.at(flow.client.v4()) == 0) silent_by_source_.erase(flow.client.v4());
+  if (--silent_by_source_.at(source_of(flow)) == 0) silent_by_source_.erase(source_of(flow));
   return node.mapped();
 }
 
@@ -216,24 +216,29 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
   const auto silent = take_silent(flow);
   // The client has finished a new handshake on these ports, so it has forgotten any old connection.
   if (flows_.contains(flow)) evict(flow, now);
-  const auto service = std::ranges::find(config_.services, service_of(flow), &config::Service::endpoint);
-  const Caller caller{client_of(flow), static_cast<size_t>(service - config_.services.begin()), way.site};
-  if (service == config_.services.end() || !handlers_.admit(caller)) return refuse(handshake, way);
-  if (!keys_.spend(handshake)) return refuse(handshake, way);
+  const config::Service* service = config_.find_service(service_of(flow));
+  if (service == nullptr) return refuse(handshake, way);
+  const Caller caller{client_of(flow), static_cast<size_t>(service - config_.services.data()), way.site};
+  if (!handlers_.admit(caller) || !keys_.spend(handshake)) return refuse(handshake, way);
 
   ++counts_.adopted;
   const FlowId id = last_id_ = last_id_.next();
   const std::uint32_t cookie = handshake.cookie.value();
   Tracker tracker(cookie, handshake.client_isn, now);
   tracker.note_inbound(first);
-  FlowState& state = flows_.emplace(flow, FlowState{id, cookie, way, tracker}).first->second;
+  FlowState& state = add_open(flow, {id, cookie, way, tracker});
   state.last_heard = now;
   const bool still_waits = silent && first.sequence != handshake.client_isn + 1;
   stalls_.note_heard(flow, state, first, still_waits ? silent->since : now);
-  open_.emplace(id, flow);
   reporter_.open(id, flow, cookie);
   handlers_.accept({id, caller, tcp_.open(state_after(handshake, first), now)});
   tcp_.receive(first, ip, now);
+}
+
+FlowState& ConnectionTable::add_open(const packet::Flow& flow, const FlowState& state) {
+  FlowStates::value_type& entry = *flows_.emplace(flow, state).first;
+  open_.emplace(entry.second.id, &entry);
+  return entry.second;
 }
 
 void ConnectionTable::refuse(const Handshake& handshake, WayIn way) {
@@ -317,9 +322,9 @@ void ConnectionTable::send_held() {
 void ConnectionTable::release(FlowId id, Instant now) {
   const auto node = open_.extract(id);
   if (node.empty()) return;
-  FlowState& state = flows_.at(node.mapped());
+  auto& [flow, state] = *node.mapped();
   state.closed = now;
-  closed_.add(node.mapped(), state);
+  closed_.add(flow, state);
 }
 
 // Gateways share no order, so only the client can say which of two claims is the later.

@@ -102,6 +102,7 @@ class ConnectionTable {
   FlowState* find_in_use(const packet::Flow& flow);
   void note_still_in_use(FlowState& state, const packet::TcpPacket& segment);
   void adopt(const Handshake& handshake, WayIn way, ByteView ip, const packet::TcpPacket& first, Instant now);
+  FlowState& add_open(const packet::Flow& flow, const FlowState& state);
   void send(const packet::TcpPacket& segment, ByteView ip, Instant now);
   void refuse(const Handshake& handshake, WayIn way);
   void abort(const packet::Flow& flow, Instant now);
@@ -125,9 +126,9 @@ class ConnectionTable {
   FlowStates flows_;  // open and lingering
   StallWatch stalls_;
   ClosedFlows closed_{flows_, closing()};
-  absl::flat_hash_map<FlowId, packet::Flow> open_;
+  absl::flat_hash_map<FlowId, FlowStates::value_type*> open_;
   absl::flat_hash_map<packet::Flow, Silent> silent_;
-  absl::flat_hash_map<std::uint32_t, size_t> silent_by_source_;
+  absl::flat_hash_map<packet::Address, size_t> silent_by_source_;
   absl::btree_multimap<Instant, Reminder> silent_reminders_;
   absl::btree_multimap<Instant, Reminder> contested_reminders_;
   FlowId last_id_;

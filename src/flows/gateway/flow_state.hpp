@@ -42,6 +42,11 @@ struct FlowState {
   Instant closed;  ///< When its owner released it.
 };
 
+/// What counts as one source where flows are shared out. On IPv6 anyone can have a /48.
+inline packet::Address source_of(const packet::Flow& flow) {
+  return flow.client.network(32, 48);
+}
+
 /// A flat table would leave up to half of its large slots empty, and stall the shard to move them all as it
 /// grew.
 using FlowStates = absl::node_hash_map<packet::Flow, FlowState>;

@@ -40,7 +40,7 @@ GatewayLogic::GatewayLogic(mesh::Mesh& mesh, const config::MeshConfig& config, c
 
 void GatewayLogic::inherit(RunId predecessor, std::string_view flows) {
   others_.forget([=](RunId id, const Directory::Run&) { return id == predecessor; }, SIZE_MAX);
-  for (const Change& change : view_changes(flows)) publisher_.open(change.flow(), change.cookie);
+  for (const Change& change : read_changes(flows)) publisher_.open(change.flow, change.cookie);
 }
 
 void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
@@ -95,8 +95,7 @@ void GatewayLogic::send_regulars(std::span<const Prefix> regulars) {
   v1::GatewayMessage message;
   auto& listed = *message.mutable_regulars();
   for (const Prefix& prefix : regulars) {
-    if (!prefix.address().is_v4()) continue;
-    listed.add_addresses(prefix.address().v4());
+    listed.add_addresses(std::string(as_text(prefix.address().bytes())));
     listed.mutable_lengths()->push_back(static_cast<char>(prefix.length()));
   }
   const std::string payload = message.SerializeAsString();

@@ -7,13 +7,13 @@ namespace seawall::flows {
 
 bool ConnectionTable::can_park(FlowId id) const {
   const auto found = open_.find(id);
-  return found == open_.end() || !tcp_.kernel_is_busy_with(found->second);
+  return found == open_.end() || !tcp_.kernel_is_busy_with(found->second->first);
 }
 
 bool ConnectionTable::park(FlowId id, parked::Flow& out, Instant now) {
   const auto found = open_.find(id);
   if (found == open_.end()) return false;
-  const std::optional<TcpState> tcp = tcp_.park(found->second, *out.mutable_unacknowledged(), now);
+  const std::optional<TcpState> tcp = tcp_.park(found->second->first, *out.mutable_unacknowledged(), now);
   if (!tcp) return false;
   const FlowState& state = flows_.at(tcp->flow);
   append_change(*out.mutable_opening(), true, tcp->flow, state.cookie);
@@ -32,9 +32,9 @@ bool ConnectionTable::park(FlowId id, parked::Flow& out, Instant now) {
 }
 
 std::optional<Connection> ConnectionTable::resume(const parked::Flow& saved, size_t service, Instant now) {
-  const Change& opening = view_changes(saved.opening()).front();
-  const packet::Flow flow = opening.flow();
-  if (config_.services.at(service).endpoint != service_of(flow)) return std::nullopt;
+  const Change opening = read_changes(saved.opening()).at(0);
+  const packet::Flow& flow = opening.flow;
+  if (!config_.services.at(service).is_at(service_of(flow))) return std::nullopt;
   const TcpState tcp{flow,
                      saved.acknowledged(),
                      saved.received(),
@@ -48,9 +48,8 @@ std::optional<Connection> ConnectionTable::resume(const parked::Flow& saved, siz
   const WayIn way{NodeId{saved.site()}, static_cast<Link>(saved.link())};
   Tracker tracker(tcp.acknowledged - 1, tcp.received - 1, now);
   if (saved.client_has_sent()) tracker.note_earlier_data();
-  FlowState& state = flows_.emplace(flow, FlowState{id, opening.cookie, way, tracker}).first->second;
+  FlowState& state = add_open(flow, {id, opening.cookie, way, tracker});
   state.last_heard = state.last_progress = now;
-  open_.emplace(id, flow);
   reporter_.inherit(id);
   return Connection{
       id, {client_of(flow), service, way.site}, tcp_.resume(tcp, as_bytes(saved.unacknowledged()), now)};

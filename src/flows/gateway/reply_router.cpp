@@ -47,10 +47,9 @@ void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
 
 // `ip` is a whole TCP segment, in either direction.
 void ReplyRouter::send_to_site(Frame::Kind kind, WayIn way, ByteView ip) {
-  const auto& header = *reinterpret_cast<const packet::Ipv4Header*>(ip.data());
-  const auto& tcp = *reinterpret_cast<const packet::TcpHeader*>(&ip[header.header_bytes()]);
-  const packet::Flow flow{std::uint32_t{header.source}, std::uint32_t{header.destination}, tcp.source_port,
-                          tcp.destination_port};
+  const packet::IpPacket parsed = packet::parse_ip(ip).value();
+  const auto& ports = *reinterpret_cast<const packet::Ports*>(parsed.payload.data());
+  const packet::Flow flow{parsed.ip.source, parsed.ip.destination, ports.source, ports.destination};
   send_frame(mesh_, lane_of(mesh_, carrier_of(way.site), flow), {kind, way.link, ip});
 }
 

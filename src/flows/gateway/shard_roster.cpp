@@ -34,11 +34,11 @@ void ShardRoster::handle_lane(const mesh::Peer& peer) {
   }
   shard::Orders orders;
   if (!shard.has_started) {
-    for (const auto& [flow, cookie] : publisher_.run().flows) {
-      if (!belongs_to(index, flow)) continue;
+    publisher_.run().flows.for_each([&](const packet::Flow& flow, std::uint32_t cookie) {
+      if (!belongs_to(index, flow)) return;
       append_change(*orders.mutable_orphans(), true, flow, cookie);
       if (has_rival(flow)) append_change(*orders.mutable_contested(), true, flow, cookie);
-    }
+    });
   }
   send_orders(index, std::move(orders));
 }
@@ -58,11 +58,11 @@ bool ShardRoster::handle_report(const mesh::Peer& from, ByteView payload) {
   if (report->number() <= shard.reported) return false;
   shard.reported = report->number();
   bool has_opened = false;
-  for (const Change& change : view_changes(report->changes())) {
-    if (!belongs_to(index, change.flow())) continue;
-    has_opened |= change.opened != 0;
-    change.opened != 0 ? publisher_.open(change.flow(), change.cookie)
-                       : publisher_.close(change.flow(), change.cookie);
+  for (const Change& change : read_changes(report->changes())) {
+    if (!belongs_to(index, change.flow)) continue;
+    has_opened |= change.opened;
+    change.opened ? publisher_.open(change.flow, change.cookie)
+                  : publisher_.close(change.flow, change.cookie);
   }
   return has_opened;
 }
@@ -87,10 +87,10 @@ void ShardRoster::make_room(size_t excess) {
 }
 
 void ShardRoster::contest(const packet::Flow& flow) {
-  const auto own = publisher_.run().flows.find(flow);
-  if (own == publisher_.run().flows.end()) return;
+  const auto cookie = publisher_.run().flows.find(flow);
+  if (!cookie) return;
   shard::Orders orders;
-  append_change(*orders.mutable_contested(), true, flow, own->second);
+  append_change(*orders.mutable_contested(), true, flow, *cookie);
   send_orders(mesh::packet_lane_index(lane_of(mesh_, mesh_.self(), flow).lane), std::move(orders));
 }
 

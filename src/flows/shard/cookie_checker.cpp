@@ -12,9 +12,11 @@ namespace {
 constexpr off_t kPartBytes = off_t{1} << 40;
 
 /// Never zero.
-std::uint64_t digest(const filter::CookieKey& key, std::uint64_t low, std::uint64_t high) {
+std::uint64_t digest(const filter::CookieKey& key, const packet::Flow& flow, std::uint32_t client_isn) {
+  const std::uint64_t ports = std::uint64_t{flow.client_port} << 16 | flow.service_port;
   std::uint64_t hash = 0;
-  filter::siphash15(~key.low, key.high, low, high, hash);
+  filter::siphash15(~key.low, key.high, ports, std::uint64_t{client_isn}, hash, flow.client.high,
+                    flow.client.low, flow.service.high, flow.service.low);
   return hash | 1;
 }
 
@@ -29,7 +31,7 @@ void CookieChecker::set_keys(const filter::CookieKeys& keys) {
 
 void CookieChecker::load(size_t key_index) {
   const off_t start = static_cast<off_t>(key_index) * kPartBytes;
-  const std::uint64_t name = digest(keys_.keys[key_index], 0, 0);
+  const std::uint64_t name = digest(keys_.keys[key_index], {}, 0);
   spent_[key_index] = {};
   off_t& end = ends_[key_index] = start;
   std::array<std::uint64_t, 4096> words{};
@@ -54,11 +56,7 @@ bool CookieChecker::append(size_t key_index, std::uint64_t word) {
 }
 
 std::uint64_t CookieChecker::fingerprint(const Handshake& handshake) const {
-  const packet::Flow& flow = handshake.flow;
-  const std::uint64_t ports = std::uint64_t{flow.client_port} << 16 | flow.service_port;
-  return digest(keys_.keys[handshake.cookie.key_index()],
-                std::uint64_t{flow.client.v4()} << 32 | flow.service.v4(),
-                ports << 32 | handshake.client_isn) ^
+  return digest(keys_.keys[handshake.cookie.key_index()], handshake.flow, handshake.client_isn) ^
          std::uint64_t{handshake.cookie.value()} << 1;
 }
 

@@ -46,13 +46,13 @@ void ShardLogic::obey(const shard::Orders& orders, Instant now) {
   std::memcpy(&keys, orders.keys().data(), sizeof keys);
   cookies_.set_keys(keys);
   if (!std::exchange(has_orders_, true)) {
-    for (const Change& change : view_changes(orders.orphans())) {
-      if (!connections_.holds(change.flow())) orphans_.add(change.flow(), change.cookie, now);
+    for (const Change& change : read_changes(orders.orphans())) {
+      if (!connections_.holds(change.flow)) orphans_.add(change.flow, change.cookie, now);
     }
   }
-  for (const Change& change : view_changes(orders.contested())) {
-    orphans_.forget(change.flow());
-    connections_.contest(change.flow(), now);
+  for (const Change& change : read_changes(orders.contested())) {
+    orphans_.forget(change.flow);
+    connections_.contest(change.flow, now);
   }
   // Orders that have queued up all speak of the same flows.
   excess_ = std::max<size_t>(excess_, orders.excess());

@@ -145,10 +145,9 @@ void Forwarder::send_reply(RunId sender, const Frame& frame, const packet::TcpPa
   if ((segment.flags & packet::kRst) != 0)
     flows_.note_reset(thread_, segment.outbound_flow(), segment.sequence - 1);
   if (segment.ip.ttl == kReplyTtl) return send_(frame.ip, frame.link);
-  Bytes copy(frame.ip.begin(), frame.ip.end());
-  reinterpret_cast<packet::Ipv4Header*>(copy.data())->ttl = kReplyTtl;
-  packet::set_checksums(copy);
-  send_(copy, frame.link);
+  packet::IpPacket copy = packet::parse_ip(frame.ip).value();
+  copy.ip.ttl = kReplyTtl;
+  send_(packet::build_ip(copy.ip, copy.protocol, copy.payload), frame.link);
 }
 
 // The site writes the message itself, so that a gateway chooses only the flow and the sequence number.

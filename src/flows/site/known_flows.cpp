@@ -110,8 +110,7 @@ void KnownFlows::refresh(Instant now) {
   fates_.clear();
   for (const auto& [id, run] : directory_.runs()) fates_[id] = roster_.fate(id);
   prefixes_ = config_.prefixes;
-  services_.clear();
-  for (const config::Service& service : config_.services) services_.push_back(service.endpoint);
+  services_ = config_.endpoints();
 }
 
 void KnownFlows::tick(Instant now) {

@@ -1,6 +1,7 @@
 #include "flows/site/orphans.hpp"
 
 #include "flows/tcp/state.hpp"
+#include "flows/tunnel.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -23,7 +24,8 @@ bool Orphans::recognise(const packet::TcpPacket& segment, Instant now) {
 // Only a connection's first segment bears its cookie. The next ones lie whole segments beyond it.
 std::optional<RunId> Orphans::issuer_of_first_flight(const packet::TcpPacket& segment) const {
   const filter::Cookie cookie(segment.acknowledgement - 1);
-  const std::uint32_t step = cookie.options().mss - (segment.options.timestamps ? kTimestampBytes : 0);
+  const std::uint32_t step = fit_mss(cookie.options().mss, segment.inbound_flow()) -
+                             (segment.options.timestamps ? kTimestampBytes : 0);
   for (std::uint32_t before = 1; before < kFirstFlight; ++before) {
     if (const auto run = roster_.issuer(cookie, segment.inbound_flow(), segment.sequence - 1 - before * step))
       return run;

@@ -58,8 +58,10 @@ void Roster::take_regulars(NodeId from, const v1::GatewayMessage::Regulars& list
   if (std::cmp_not_equal(listed.addresses_size(), listed.lengths().size())) return;
   std::vector<Prefix>& regulars = entries_[from].regulars = {};
   for (int index = 0; index < listed.addresses_size(); ++index) {
-    regulars.emplace_back(IpAddress::from_v4(listed.addresses(index)),
-                          std::min<std::uint8_t>(listed.lengths()[index], 32));
+    const ByteView address = as_bytes(listed.addresses(index));
+    if (address.size() != 4 && address.size() != 16) continue;
+    regulars.emplace_back(IpAddress::from_bytes(address),
+                          std::min<std::uint8_t>(listed.lengths()[index], 8 * address.size()));
   }
   has_new_regulars_ = true;
 }
@@ -94,7 +96,7 @@ void Roster::refresh(Instant now) {
   for (const config::Service& service : config_.services) {
     std::optional<Doors> doors = doors_for(service);
     if (doors && edge_.flow_fullness() >= 1) doors = Doors{.refused_share = 1};
-    edge_.set_doors(service.endpoint, doors);
+    for (const Endpoint& endpoint : service.endpoints()) edge_.set_doors(endpoint, doors);
   }
 }
 

@@ -13,16 +13,16 @@ inline std::vector<Bytes> split_segment(ByteView ip, const packet::TcpPacket& se
   if (!packet::checksums_hold(ip)) return pieces;
   const ByteView headers = ip.first(segment.payload.data() - ip.data());
   const size_t room = max_bytes - headers.size();
+  const ByteView tcp =
+      headers.subspan(packet::ip_header_bytes(segment.ip.source) + segment.ip.options.size());
   for (size_t offset = 0; offset < segment.payload.size(); offset += room) {
     const ByteView rest = segment.payload.subspan(offset);
-    Bytes& piece = pieces.emplace_back(headers.begin(), headers.end());
+    Bytes piece(tcp.begin(), tcp.end());
     std::ranges::copy(rest.first(std::min(room, rest.size())), std::back_inserter(piece));
-    auto& ip_header = *reinterpret_cast<packet::Ipv4Header*>(piece.data());
-    auto& tcp_header = *reinterpret_cast<packet::TcpHeader*>(&piece[ip_header.header_bytes()]);
-    ip_header.total_bytes = piece.size();
+    auto& tcp_header = *reinterpret_cast<packet::TcpHeader*>(piece.data());
     tcp_header.sequence = segment.sequence + offset;
     if (rest.size() > room) tcp_header.flags &= ~packet::kFin;
-    packet::set_checksums(piece);
+    pieces.push_back(packet::build_ip(segment.ip, packet::kTcp, piece));
   }
   return pieces;
 }

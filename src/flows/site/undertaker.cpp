@@ -50,10 +50,10 @@ void Undertaker::tick(Instant now) {
 void Undertaker::begin_round(const Directory::Run& run, Case& open_case, Instant now) const {
   const std::vector<const config::Machine*> machines = config_.machines();
   const size_t position = std::ranges::find(machines, self_, &config::Machine::id) - machines.begin();
-  for (const auto& [flow, cookie] : run.flows) {
+  run.flows.for_each([&](const packet::Flow& flow, std::uint32_t cookie) {
     if ((cookie + open_case.rounds) % machines.size() == position)
       open_case.to_probe.emplace_back(flow, cookie);
-  }
+  });
   open_case.next_round = now + kFirstGap + kGapGrowth * static_cast<int>(open_case.rounds++);
 }
 

@@ -20,7 +20,7 @@ HybridTcp::HybridTcp(size_t max_sockets, Output output)
     : max_sockets_(max_sockets), output_(std::move(output)) {}
 
 HybridTcp::~HybridTcp() {
-  for (const auto& [flow, connection] : connections_) connection->stack_ = nullptr;
+  for (TcpConnection* connection : connections_) connection->stack_ = nullptr;
 }
 
 auto HybridTcp::output_at(Instant now) {
@@ -28,11 +28,11 @@ auto HybridTcp::output_at(Instant now) {
 }
 
 std::unique_ptr<TcpConnection> HybridTcp::open(const TcpState& state, Instant now) {
-  kernel_.serve(state.flow.service.v4());
+  kernel_.serve(state.flow.service);
   auto connection = std::make_unique<TcpConnection>(*this, state, now);
-  if (const auto older = connections_.find(state.flow); older != connections_.end()) detach(*older->second);
+  if (const auto older = connections_.find(state.flow); older != connections_.end()) detach(**older);
   closing_.erase(state.flow);
-  connections_.emplace(state.flow, connection.get());
+  connections_.insert(connection.get());
   return connection;
 }
 
@@ -47,7 +47,7 @@ std::unique_ptr<TcpConnection> HybridTcp::resume(const TcpState& state, ByteView
 std::optional<TcpState> HybridTcp::park(const packet::Flow& flow, std::string& unacknowledged, Instant now) {
   const auto found = connections_.find(flow);
   if (found == connections_.end()) return std::nullopt;
-  TcpConnection& connection = *found->second;
+  TcpConnection& connection = **found;
   if (!connection.unread_.empty() || connection.fast_.has_finished()) return std::nullopt;
   detach(connection);
   if (connection.is_in_kernel())
@@ -58,14 +58,13 @@ std::optional<TcpState> HybridTcp::park(const packet::Flow& flow, std::string& u
 
 bool HybridTcp::kernel_is_busy_with(const packet::Flow& flow) const {
   const auto found = connections_.find(flow);
-  return found != connections_.end() && found->second->is_in_kernel() &&
-         KernelTcp::is_busy(found->second->socket_);
+  return found != connections_.end() && (*found)->is_in_kernel() && KernelTcp::is_busy((*found)->socket_);
 }
 
 void HybridTcp::receive(const packet::TcpPacket& segment, ByteView ip, Instant now) {
   const auto found = connections_.find(segment.inbound_flow());
   if (found == connections_.end()) return receive_after_close(segment, ip, now);
-  TcpConnection& connection = *found->second;
+  TcpConnection& connection = **found;
   if (!connection.is_in_kernel()) {
     if (!packet::checksums_hold(ip)) return;
     if (connection.fast_.needs_kernel(segment)) {
@@ -117,13 +116,13 @@ void HybridTcp::receive_on_fast_path(TcpConnection& connection, const packet::Tc
 
 void HybridTcp::receive_too_big(const packet::Flow& flow, ByteView ip, Instant now) {
   const auto found = connections_.find(flow);
-  if (found != connections_.end() && !found->second->is_acknowledged()) hand_over(*found->second, now);
+  if (found != connections_.end() && !(*found)->is_acknowledged()) hand_over(**found, now);
   kernel_.write(ip);
 }
 
 void HybridTcp::nudge(const packet::Flow& flow, std::uint32_t acknowledged) {
   const auto found = connections_.find(flow);
-  if (found != connections_.end() && !found->second->is_in_kernel()) return found->second->fast_.nudge();
+  if (found != connections_.end() && !(*found)->is_in_kernel()) return (*found)->fast_.nudge();
   kernel_.write(nudge_about(segment_to_client(flow, packet::kAck, acknowledged, 0)));
 }
 
@@ -132,7 +131,7 @@ void HybridTcp::nudge(const packet::Flow& flow, std::uint32_t acknowledged) {
 void HybridTcp::repeat_closed_window(const packet::Flow& flow, std::uint32_t received,
                                      std::uint32_t acknowledged) {
   const auto found = connections_.find(flow);
-  if (found == connections_.end() || found->second->is_in_kernel())
+  if (found == connections_.end() || (*found)->is_in_kernel())
     kernel_.write(closed_window_from_client(flow, received, acknowledged));
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <boost/intrusive/list.hpp>
 #include <functional>
@@ -55,6 +56,14 @@ class HybridTcp {
   using List = boost::intrusive::list<
       TcpConnection, boost::intrusive::member_hook<TcpConnection, TcpConnection::Hook, &TcpConnection::hook_>,
       boost::intrusive::constant_time_size<false>>;
+  /// Hashes and compares connections by their flows, so that the table needs no copy of those.
+  struct ByFlow {
+    using is_transparent = void;
+    static packet::Flow of(const packet::Flow& flow) { return flow; }
+    static packet::Flow of(const TcpConnection* connection) { return connection->fast_.flow(); }
+    size_t operator()(const auto& one) const { return absl::Hash<packet::Flow>()(of(one)); }
+    bool operator()(const auto& one, const auto& other) const { return of(one) == of(other); }
+  };
 
   void receive_after_close(const packet::TcpPacket& segment, ByteView ip, Instant now);
   void receive_on_fast_path(TcpConnection& connection, const packet::TcpPacket& segment, Instant now);
@@ -74,7 +83,7 @@ class HybridTcp {
   KernelTcp kernel_;
   size_t max_sockets_;
   Output output_;
-  absl::flat_hash_map<packet::Flow, TcpConnection*> connections_;
+  absl::flat_hash_set<TcpConnection*, ByFlow, ByFlow> connections_;
   absl::flat_hash_map<packet::Flow, FastPath> closing_;  // those that their users have closed
   List unsettled_;  // on the fast path: they owe or await an acknowledgement, or want a socket
   List in_kernel_;  // by when they were last heard

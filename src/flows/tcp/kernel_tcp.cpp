@@ -1,5 +1,6 @@
 #include "flows/tcp/kernel_tcp.hpp"
 
+#include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <net/if.h>
@@ -8,11 +9,13 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <boost/asio/ip/tcp.hpp>
 #include <filesystem>
 
-#include "base/address.hpp"
+#include "base/asio_address.hpp"
 #include "base/error.hpp"
 #include "filter/cookie.hpp"
+#include "flows/segments.hpp"
 #include "flows/tunnel.hpp"
 
 namespace seawall::flows {
@@ -23,10 +26,13 @@ bool set(int socket, int option, const Value& value) {
   return ::setsockopt(socket, IPPROTO_TCP, option, &value, sizeof value) == 0;
 }
 
-bool apply_to(int (*call)(int, const sockaddr*, socklen_t), int socket, std::uint32_t address,
-              std::uint16_t port) {
-  const sockaddr_in name = {.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(address)}};
-  return call(socket, reinterpret_cast<const sockaddr*>(&name), sizeof name) == 0;
+std::uint8_t family_of(const packet::Address& address) {
+  return address.is_v4() ? AF_INET : AF_INET6;
+}
+
+bool apply_to(int (*call)(int, const sockaddr*, socklen_t), int socket, const Endpoint& endpoint) {
+  const auto name = to_asio<boost::asio::ip::tcp::endpoint>(endpoint);
+  return call(socket, name.data(), name.size()) == 0;
 }
 
 template <class Value>
@@ -98,9 +104,15 @@ std::optional<TcpState> freeze(int socket, TcpState state) {
 KernelTcp::KernelTcp()
     : network_(NetworkNamespace::create_owned()),
       device_(network_.add_device("tunnel", Framing::ip)),
-      control_(network_.open_socket(SOCK_DGRAM)),
       sockets_(network_),
       buffer_(kMaxPacketBytes) {
+  network_.visit([this] {
+    device_index_ = ::if_nametoindex("tunnel");
+    control_ = netlink::open_socket(NETLINK_ROUTE);
+  });
+  network_.set("ipv6/conf/tunnel/disable_ipv6", "0");
+  network_.set("ipv6/auto_flowlabels", "0");  // as on the fast path
+  // TCP's settings under ipv4 hold for both families.
   // MTU probing is for paths whose "too big" errors never arrive. The kernel takes lost acknowledgements for
   // such a path too, and without a floor would shrink the segments to 48 bytes.
   network_.set("ipv4/tcp_mtu_probing", "1");
@@ -116,20 +128,24 @@ KernelTcp::KernelTcp()
     network_.set("ipv4/tcp_orphan_retries", "50");
   }
   // The route's round trip sets the first timeout of a socket that has measured none, which would be 3 s.
+  const std::string path =
+      fmt::format("dev tunnel initcwnd {} rtt 130ms congctl bbr", kInitialWindowSegments);
   network_.configure({"link set tunnel addrgenmode none",
                       fmt::format("link set tunnel mtu {} txqueuelen 16384 up", kMaxPacketBytes),
-                      fmt::format("route add default dev tunnel initcwnd {} rtt 130ms congctl bbr",
-                                  kInitialWindowSegments)});
+                      "route add 0.0.0.0/0 " + path, "route add ::/0 " + path});
 }
 
-void KernelTcp::serve(std::uint32_t address) {
+void KernelTcp::serve(const packet::Address& address) {
   if (addresses_.contains(address)) return;
-  // Each alias of a point-to-point device takes one address, alone in its network.
-  ifreq request{};
-  fmt::format_to_n(request.ifr_name, IFNAMSIZ - 1, "tunnel:{}", addresses_.size());
-  const sockaddr_in name = {.sin_family = AF_INET, .sin_addr = {htonl(address)}};
-  std::memcpy(&request.ifr_addr, &name, sizeof name);
-  if (::ioctl(control_.get(), SIOCSIFADDR, &request) == 0) addresses_.insert(address);
+  const IpAddress local = packet::ip_address_of(address);
+  // Without IFA_F_NODAD, an IPv6 address could be bound only a moment later.
+  netlink::Request request(RTM_NEWADDR, NLM_F_CREATE | NLM_F_REPLACE,
+                           ifaddrmsg{.ifa_family = family_of(address),
+                                     .ifa_prefixlen = static_cast<std::uint8_t>(local.bit_count()),
+                                     .ifa_flags = IFA_F_NODAD,
+                                     .ifa_index = device_index_});
+  request.add(IFA_LOCAL, local.bytes());
+  if (request.send(control_, [](const nlmsghdr&) {})) addresses_.insert(address);
 }
 
 UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged) {
@@ -138,7 +154,7 @@ UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged) {
 
 UniqueFd KernelTcp::restore_sent(const TcpState& state, std::initializer_list<ByteView> writes) {
   const packet::Flow& flow = state.flow;
-  UniqueFd socket = sockets_.take();
+  UniqueFd socket = sockets_.take(family_of(flow.service));
   const int fd = socket.get();
   const auto send = [fd](ByteView bytes) {
     return bytes.empty() || ::send(fd, bytes.data(), bytes.size(), MSG_NOSIGNAL) == std::ssize(bytes);
@@ -147,9 +163,8 @@ UniqueFd KernelTcp::restore_sent(const TcpState& state, std::initializer_list<By
       socket && set(fd, TCP_REPAIR, TCP_REPAIR_ON) && set<int>(fd, TCP_MAXSEG, state.mss) &&
       set<int>(fd, TCP_REPAIR_QUEUE, TCP_RECV_QUEUE) && set(fd, TCP_QUEUE_SEQ, state.received) &&
       set<int>(fd, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE) && set(fd, TCP_QUEUE_SEQ, state.acknowledged) &&
-      apply_to(::bind, fd, flow.service.v4(), flow.service_port) &&
-      apply_to(::connect, fd, flow.client.v4(), flow.client_port) && restore_options(fd, state) &&
-      set(fd, TCP_NODELAY, 1) && std::ranges::all_of(writes, send) &&
+      apply_to(::bind, fd, service_of(flow)) && apply_to(::connect, fd, client_of(flow)) &&
+      restore_options(fd, state) && set(fd, TCP_NODELAY, 1) && std::ranges::all_of(writes, send) &&
       set(fd, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
   return restored ? std::move(socket) : UniqueFd();
 }

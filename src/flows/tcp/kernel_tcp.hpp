@@ -9,6 +9,7 @@
 #include "base/network_namespace.hpp"
 #include "flows/tcp/socket_maker.hpp"
 #include "flows/tcp/state.hpp"
+#include "netlink/netlink.hpp"
 
 namespace seawall::flows {
 
@@ -18,7 +19,7 @@ class KernelTcp {
   KernelTcp();
 
   /// Makes an address local, if it is not yet. It can then have sockets, and other segments draw a reset.
-  void serve(std::uint32_t address);
+  void serve(const packet::Address& address);
   /// Makes an established socket that has sent `unacknowledged`. Empty if the kernel refuses: it is out of
   /// descriptors or memory, or the ports are still in use.
   UniqueFd restore(const TcpState& state, ByteView unacknowledged);
@@ -45,9 +46,10 @@ class KernelTcp {
 
   NetworkNamespace network_;
   UniqueFd device_;
-  UniqueFd control_;
+  unsigned device_index_ = 0;
+  netlink::Socket control_{nullptr, nullptr};
   SocketMaker sockets_;
-  std::set<std::uint32_t> addresses_;
+  std::set<packet::Address> addresses_;
   Bytes buffer_;
 };
 

@@ -31,27 +31,29 @@ SocketMaker::SocketMaker(const NetworkNamespace& network) {
 
 void SocketMaker::serve(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (turn_.wait(lock, stop, [this] { return is_wanted_; })) {
-    while (spare_.size() < kBatch) {
-      UniqueFd socket(::socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  while (turn_.wait(lock, stop, [this] { return wanted_.has_value(); })) {
+    std::vector<UniqueFd>& spare = spare_[*wanted_];
+    while (spare.size() < kBatch) {
+      UniqueFd socket(::socket(*wanted_, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
       if (!socket) break;
-      spare_.push_back(std::move(socket));
+      spare.push_back(std::move(socket));
     }
-    is_wanted_ = false;
+    wanted_.reset();
     turn_.notify_all();
   }
 }
 
-UniqueFd SocketMaker::take() {
+UniqueFd SocketMaker::take(int family) {
   std::unique_lock lock(mutex_);
-  if (spare_.empty()) {
-    is_wanted_ = true;
+  std::vector<UniqueFd>& spare = spare_[family];
+  if (spare.empty()) {
+    wanted_ = family;
     turn_.notify_all();
-    turn_.wait(lock, [this] { return !is_wanted_; });
+    turn_.wait(lock, [this] { return !wanted_; });
   }
-  if (spare_.empty()) return {};
-  UniqueFd socket = std::move(spare_.back());
-  spare_.pop_back();
+  if (spare.empty()) return {};
+  UniqueFd socket = std::move(spare.back());
+  spare.pop_back();
   return socket;
 }
 

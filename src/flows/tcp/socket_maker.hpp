@@ -3,6 +3,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <map>
 #include <thread>
 
 #include "base/network_namespace.hpp"
@@ -13,16 +14,16 @@ class SocketMaker {
  public:
   explicit SocketMaker(const NetworkNamespace& network);
 
-  /// A non-blocking TCP socket. Empty if the kernel has none to give.
-  UniqueFd take();
+  /// A non-blocking TCP socket of AF_INET or AF_INET6. Empty if the kernel has none to give.
+  UniqueFd take(int family);
 
  private:
   void serve(const std::stop_token& stop);
 
   std::mutex mutex_;
   std::condition_variable_any turn_;
-  bool is_wanted_ = false;
-  std::vector<UniqueFd> spare_;
+  std::optional<int> wanted_;
+  std::map<int, std::vector<UniqueFd>> spare_;  // by family
   std::jthread thread_;
 };
 

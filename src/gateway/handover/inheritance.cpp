@@ -23,10 +23,10 @@ Inheritance::Inheritance(node::Node& node, Supervisor& supervisor, flows::Gatewa
   std::string& flows = *legacy->header.mutable_flows();
   for (Legacy::Connection& connection : legacy->connections) {
     const std::string& opening = connection.state.tcp().opening();
-    if (opening.size() != sizeof(flows::Change)) continue;
-    flows += opening;
-    const mesh::Address shard =
-        flows::lane_of(node.mesh(), node.self().id, flows::view_changes(opening)[0].flow());
+    const std::vector<flows::Change> changes = flows::read_changes(opening);
+    if (changes.size() != 1) continue;
+    flows::append_change(flows, true, changes[0].flow, changes[0].cookie);
+    const mesh::Address shard = flows::lane_of(node.mesh(), node.self().id, changes[0].flow);
     by_shard_.at(mesh::packet_lane_index(shard.lane)).push_back(std::move(connection));
   }
   tunnels.inherit({legacy->header.run()}, flows);
