@@ -29,8 +29,14 @@ had `--set duration_s=40`. None had a reset, a failed payment or a lost outcome.
 The deadline went because a mesh of one origin has no detour: the deployment test got 4 refusals in 39,040 requests, where a drain had given none.
 The last two designs were not run on the same seed, so the table does not show what the deadline was worth with several origins.
 
-**Still open.** The new process has no share for about 2 s, and a sibling takes none of its requests. So at peak some get a 503 and succeed on a retry.
-Handing over the permits, or detours to siblings, should end that. WebSockets and endless answers are reset.
+## Handing the permits over
+
+In all those runs the new process had no share for about 2 s, so at peak some requests got a 503. Two waits made up that time, and both were for what a crashed run cannot tell: 1.75 s for its permits and loans to lapse,
+and 1.5 s for its applications to catch up. A run that hands over can tell. It stops lending 2 s before, lists its cooling permits by the millisecond, and leaves its unread requests in the usual file.
+
+With seed 504 and otherwise as above, requests were released 0.8 s after the parking. The fault cost 1 s of impact and 35 missed requests, with no 503, and promise 3 was kept.
+
+The new process also used to wait 8 s for a service whose applications were down all along, and held every other service's requests meanwhile. It now waits only for what its predecessor had.
 
 ## Wrong guesses
 

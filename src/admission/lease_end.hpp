@@ -15,6 +15,7 @@ class LeaseEnd {
 
   /// Call it every tick. `may_inherit` is false while the gateways' stakes are in dispute.
   void tick(Supervisor& supervisor, bool may_inherit, Instant now);
+  [[nodiscard]] Witness& witness() const { return *witness_; }
   Lease& lease() { return lease_; }
 
  private:

@@ -46,6 +46,14 @@ void PermitPool::advance(Instant now) {
   }
 }
 
+std::map<std::chrono::milliseconds, int> PermitPool::cooling() const {
+  std::map<std::chrono::milliseconds, int> counts;
+  for (const std::uint64_t slot : cooling_) {
+    if (count_of(slot) > 0) counts[std::chrono::milliseconds(due_of(slot))] = count_of(slot);
+  }
+  return counts;
+}
+
 Instant PermitPool::free_at(int count, Instant limit) const {
   const Millisecond first = swept_ + 1;
   const auto last = std::min<Millisecond>(limit.time_since_epoch() / 1ms, first + kSlots - 1);

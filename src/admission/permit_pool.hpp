@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <map>
 
 #include "base/time.hpp"
 
@@ -28,6 +29,8 @@ class PermitPool {
   [[nodiscard]] int held() const { return held_; }
   /// When `count` permits will have come free, or Instant::max() if that is not known to be by `limit`.
   [[nodiscard]] Instant free_at(int count, Instant limit) const;
+  /// The permits that are cooling, by when they come free.
+  [[nodiscard]] std::map<std::chrono::milliseconds, int> cooling() const;
 
  private:
   using Millisecond = std::uint64_t;

@@ -7,7 +7,8 @@
 //  - a gateway lends only permits that it is not holding;
 //  - borrowed permits never raise the number unread, so a borrower that freezes in mid-send and wakes
 //    after its loans have lapsed still fits in its own part;
-//  - a gateway that starts waits until all that its previous run sent or lent has lapsed.
+//  - a gateway that starts waits until all that its previous run sent or lent has lapsed, unless that run
+//  tells it.
 // What it inherits from a silent sibling (lease.hpp) it uses as it does a loan.
 #pragma once
 
@@ -39,6 +40,10 @@ class Share {
  public:
   /// A larger home takes effect after kStartDelay, as the siblings may still be using the difference.
   void set_home(std::uint32_t home, Instant now);
+  /// So much of the home needs no wait, since the previous run had it and has told what it still holds.
+  void succeed(std::uint32_t permits) { ripe_home_ = std::min(permits, next_home_); }
+  /// For the next run's succeed().
+  [[nodiscard]] std::uint32_t unlent() const { return ripe_home_ - std::min(ripe_home_, lent_.sum()); }
   /// The home is no more than this, from the next advance().
   void set_ceiling(std::uint32_t ceiling) { ceiling_ = ceiling; }
   void inherit(Inherited inherited) { inherited_ = inherited; }

@@ -40,6 +40,7 @@ class Supervisor {
   /// What the Allotment and the Lease allow.
   void set_ceiling(std::uint32_t permits) { share_.set_ceiling(permits); }
   void inherit(Inherited inherited) { share_.inherit(inherited); }
+  void succeed(std::uint32_t permits) { share_.succeed(permits); }
   void forget_borrowed(Instant now) { share_.forget_borrowed(now); }
   void set_conditions(Conditions conditions) { conditions_ = std::move(conditions); }
 

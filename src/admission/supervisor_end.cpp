@@ -65,6 +65,30 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
 
+Succession SupervisorEnd::bequeath() const {
+  Succession succession;
+  succession.set_own_permits(supervisor_.share().unlent());
+  auto& cooling = *succession.mutable_cooling();
+  for (const auto& [due, count] : counts_.pool.cooling()) cooling[due.count()] = count;
+  // The file lacks passthrough connections, and requests that were just being written.
+  cooling[(Clock::now() + kStartDelay).time_since_epoch() / 1ms] += std::max(counts_[Counts::kUnread], 0);
+  leases_.witness().bequeath(succession);
+  return succession;
+}
+
+void SupervisorEnd::succeed(const Succession& succession) {
+  counts_.pool.advance(Clock::now());
+  for (const auto& [due_ms, count] : succession.cooling()) {
+    for (std::uint32_t left = count; left > 0; --left) {
+      counts_.pool.take();
+      counts_.pool.cool(Instant(std::chrono::milliseconds(due_ms)) - kCoolingTime);
+    }
+  }
+  supervisor_.succeed(succession.own_permits());
+  leases_.witness().succeed(succession);
+  leases_.witness().reconfigure(node_.config());
+}
+
 void SupervisorEnd::listen_to_mesh() {
   node_.mesh().on_receive(mesh::Topic::cap, [this](const mesh::Peer& from, ByteView payload) {
     auto report = mesh::decode<Report>(payload);

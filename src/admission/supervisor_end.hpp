@@ -23,6 +23,11 @@ class SupervisorEnd {
   /// Call every kTickPeriod, just after Supervisor::set_conditions(). It passes them on to the shards.
   void tick();
 
+  /// For a hand-over, once nothing more will be sent. Requests that are still unread are in the UnreadFile.
+  [[nodiscard]] Succession bequeath() const;
+  /// Call it before the first tick. The gateway then need not wait out its previous run.
+  void succeed(const Succession& succession);
+
   Supervisor& supervisor() { return supervisor_; }
   [[nodiscard]] const Supervisor& supervisor() const { return supervisor_; }
   Custody& custody() { return custody_; }

@@ -40,4 +40,23 @@ void Witness::reconfigure(const config::MeshConfig& config) {
   }
 }
 
+void Witness::bequeath(Succession& succession) const {
+  succession.set_witness_since_ns(started_.time_since_epoch().count());
+  for (const auto& [id, entry] : entries_) {
+    Succession::Testator& testator = (*succession.mutable_testators())[id.value];
+    testator.set_run(entry.run);
+    *testator.mutable_renewal() = entry.renewal;
+    testator.set_heard_ns(entry.heard.time_since_epoch().count());
+    testator.set_granted_ns(entry.granted.time_since_epoch().count());
+  }
+}
+
+void Witness::succeed(const Succession& succession) {
+  started_ = Instant(Duration(succession.witness_since_ns()));
+  for (const auto& [id, testator] : succession.testators()) {
+    entries_[{id}] = {testator.run(), testator.renewal(), Instant(Duration(testator.heard_ns())),
+                      Instant(Duration(testator.granted_ns()))};
+  }
+}
+
 }  // namespace seawall::admission

@@ -4,8 +4,8 @@
 
 #include <map>
 
-#include "admission/lease.pb.h"
 #include "admission/lease_terms.hpp"
+#include "admission/succession.pb.h"
 
 namespace seawall::admission {
 
@@ -20,6 +20,10 @@ class Witness {
   std::uint32_t grant(NodeId silent, std::uint64_t terms, Instant now);
   /// Grants no more of gateways that `config` lacks, whose shares are divided anew.
   void reconfigure(const config::MeshConfig& config);
+
+  /// A hand-over passes on all that it has heard, or an heir's restart would end its inheritance.
+  void bequeath(Succession& succession) const;
+  void succeed(const Succession& succession);
 
  private:
   struct Entry {

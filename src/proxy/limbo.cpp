@@ -46,6 +46,8 @@ class Limbo::Prober {
     probe_soon();
   }
 
+  void trust_previous_run() { previous_run_lapses_ = {}; }
+
   void hold(SharedPermit permit) {
     held_.emplace_back(std::move(permit), Clock::now());
     probe_soon();
@@ -200,6 +202,12 @@ void Limbo::inherit(const std::vector<SharedPermit>& permits) {
     const auto most = left_unread_.find(application);
     const size_t count = std::min(most == left_unread_.end() ? SIZE_MAX : most->second, permits.size());
     for (size_t held = 0; held < count; ++held) prober->hold(permits[next++ % permits.size()]);
+  }
+}
+
+void Limbo::trust_previous_run() {
+  for (const auto& [application, prober] : probers_) {
+    if (!left_unread_.contains(application)) prober->trust_previous_run();
   }
 }
 

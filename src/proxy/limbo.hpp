@@ -49,6 +49,8 @@ class Limbo {
   void hold_orphaned(const SharedPermit& permit, const std::function<bool(const Endpoint&)>& may_have_it);
   /// For the requests of the previous run. Call it right after the start.
   void inherit(const std::vector<SharedPermit>& permits);
+  /// The previous run has accounted for all its permits, so only the applications that it barred stay so.
+  void trust_previous_run();
   /// For requests of which another node tells, at any time. Some of the permits may be held already.
   void inherit_from_earlier_boot(const std::vector<SharedPermit>& permits, Orphans::Connections connections);
   /// `listener` hears what a next run would have to watch, four times a second.

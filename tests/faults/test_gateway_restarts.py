@@ -1,6 +1,7 @@
 """`seawall restart GATEWAY` keeps clients' connections, and a killed supervisor's shards finish their requests."""
 import itertools
 import os
+import re
 import shutil
 import signal
 import socket
@@ -125,6 +126,18 @@ def test_with_no_other_origin_requests_wait_for_the_new_process_and_none_is_refu
     clients = [mesh.client_of("a1") for _ in range(4)]
     answers = while_restarting(mesh, [lambda client=client: time.sleep(0.01) or client.ask(timeout=30) for client in clients])
     assert tally(answers) == {"200": len(answers)}
+
+
+def test_a_service_that_was_down_already_does_not_hold_up_the_others():
+    mesh = Mesh(services=[Service(), Service("dead", 81, (8099,))], own_applications=True)
+    mesh.start_application()
+    mesh.init()
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    require(until(lambda: mesh.ask(timeout=2).status == 200, 40), "no service")
+    mesh.processes["a1"].send_signal(signal.SIGUSR2)
+    await_log(mesh, "serving the inherited")
+    assert float(re.search(r"inherited connections after (\S+) s", mesh.log("a1"))[1]) < 8
 
 
 def test_connections_follow_a_new_number_of_shards():

@@ -109,3 +109,24 @@ def test_what_a_dead_gateway_left_at_a_frozen_server_is_not_inherited():
         server.thaw()
         time.sleep(2)
     assert fullest_second() <= CAP
+
+
+def test_the_cap_holds_through_hand_overs_at_both_siblings():
+    mesh, _ = start()
+    with excess_demand(mesh):
+        for name in ("a1", "a2", "a1"):
+            mesh.must(f"restart {name}")
+            assert mesh.local(name)["cap"]["home_rps"] > 0
+        assert until(lambda: rate_over(2) >= 0.7 * CAP, 15)
+    assert fullest_second() <= CAP
+
+
+def test_an_heir_keeps_its_inheritance_through_a_hand_over():
+    mesh, _ = start()
+    with excess_demand(mesh):
+        mesh.kill("a1")
+        require(until(lambda: inherited(mesh), 10, 0.3), "a2 inherited nothing")
+        mesh.must("restart a2")
+        assert until(lambda: inherited(mesh) >= CAP / 4, 10, 0.3)
+        time.sleep(2)
+    assert fullest_second() <= CAP

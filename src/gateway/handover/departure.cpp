@@ -39,7 +39,9 @@ bool Departure::give_up() {
 }
 
 std::optional<Legacy> Departure::take_legacy() {
-  return stage_ == Stage::over ? std::optional(std::move(legacy_)) : std::nullopt;
+  if (stage_ != Stage::over) return std::nullopt;
+  *legacy_.header.mutable_cap() = supervisor_.admission().bequeath();
+  return std::move(legacy_);
 }
 
 void Departure::order(Order::Step step) {
@@ -60,7 +62,10 @@ void Departure::enter(Stage stage) {
   supervisor_.set_stance(stage == Stage::none       ? Stance::open
                          : stage == Stage::thinning ? Stance::leaving
                                                     : Stance::shut);
-  if (stage == Stage::holding) order(Order::HOLD);
+  if (stage == Stage::holding) {
+    legacy_.header.mutable_lacked()->Assign(supervisor_.lacks().begin(), supervisor_.lacks().end());
+    order(Order::HOLD);
+  }
   if (stage == Stage::none || stage == Stage::thinning) order(Order::RELEASE);
   if (stage == Stage::parking) order(Order::PARK);
   if (stage == Stage::telling) {

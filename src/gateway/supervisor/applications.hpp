@@ -18,6 +18,7 @@ class Applications {
   proxy::HealthChecks& health() { return health_; }
   [[nodiscard]] const proxy::HealthChecks& health() const { return health_; }
   [[nodiscard]] const proxy::Limbo& limbo() const { return limbo_; }
+  proxy::Limbo& limbo() { return limbo_; }
 
  private:
   void tick();

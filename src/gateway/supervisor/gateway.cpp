@@ -25,7 +25,8 @@ class Gateway {
         store_witness_(node_),
         // By this path, a shard is the same program as its parent even after an upgrade has replaced the
         // file.
-        supervisor_(node_, {"/proc/self/exe", kShardCommand}, supervisor_handlers()),
+        supervisor_(node_, {"/proc/self/exe", kShardCommand}, supervisor_handlers(),
+                    legacy ? &legacy->header : nullptr),
         request_rules_(node_, rules_, supervisor_.shards()),
         trace_api_(node_),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), directories.state),

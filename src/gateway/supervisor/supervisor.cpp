@@ -57,7 +57,8 @@ size_t shards_needed(const config::GatewaySettings& settings) {
   return std::min(std::max<size_t>(settings.workers, for_connections), ipc::kMostShards);
 }
 
-Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command, Handlers handlers)
+Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command, Handlers handlers,
+                       const handover::Header* predecessor)
     : node_(node),
       handlers_(std::move(handlers)),
       trait_key_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey).secret()),
@@ -82,6 +83,11 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
           spdlog::error("{}", error.what());
         }
       }) {
+  if (predecessor != nullptr && predecessor->has_cap()) {
+    admission_.succeed(predecessor->cap());
+    applications_.limbo().trust_previous_run();
+    predecessor_lacked_ = {predecessor->lacked().begin(), predecessor->lacked().end()};
+  }
   ledger_.supervise(shards_);
   shards_.on_start(std::bind_front(&Supervisor::brief, this));
   shards_.on_exit([this](ipc::ShardId shard) { levels_[shard.index] = {}; });
@@ -268,16 +274,16 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   static const size_t ports = count_local_ports();
   std::vector<double> places = places_by_ports(setup_, ports);
   for (double& of_service : places) of_service = std::min(of_service, descriptors);
-  admission_.supervisor().set_conditions({.healthy = healthy,
-                                          .places = std::move(places),
-                                          .withdrawn = shut || drain_ || !takes_requests,
-                                          .draining = drain_ || is_dismissed_,
-                                          .takes_guests = takes_requests && stays && levels().congested == 0,
-                                          .lends = !applications_.limbo().doubts_previous_run(),
-                                          .is_exempt = [this](const IpAddress& client) {
-                                            return is_partner(client, handlers_.partners(),
-                                                              node_.config().gateway);
-                                          }});
+  admission_.supervisor().set_conditions(
+      {.healthy = healthy,
+       .places = std::move(places),
+       .withdrawn = shut || drain_ || !takes_requests,
+       .draining = drain_ || is_dismissed_,
+       .takes_guests = takes_requests && stays && levels().congested == 0,
+       .lends = stance_ != Stance::shut && !applications_.limbo().doubts_previous_run(),
+       .is_exempt = [this](const IpAddress& client) {
+         return is_partner(client, handlers_.partners(), node_.config().gateway);
+       }});
   admission_.tick();  // so that the shards know of a recovery before the clients that it invites
   flows::Room room = shut ? flows::Room() : admission_.supervisor().room();
   if (!shut) room.closed_services = closed_services(node_.config().services, healthy);
@@ -285,8 +291,13 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
     if (const auto regulars = regulars_.for_sites(node_.config().gateway.partners, Clock::now()))
       handlers_.on_regulars(*regulars);
   }
-  can_serve_ = takes_requests && (admission_.hosts() > 0 || (admission_.supervisor().share().total() > 0 &&
-                                                             missing_applications().empty()));
+  const std::vector<std::string> missing = missing_applications();
+  lacks_ = {missing.begin(), missing.end()};
+  if (!serves) lacks_.insert("shards");
+  if (!ledger_.available()) lacks_.insert("the ledger");
+  if (admission_.supervisor().share().total() == 0) lacks_.insert("a share");
+  can_serve_ =
+      std::ranges::includes(predecessor_lacked_, lacks_) || (takes_requests && admission_.hosts() > 0);
   handlers_.on_room(std::move(room));
 }
 

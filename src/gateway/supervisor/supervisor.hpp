@@ -4,6 +4,7 @@
 
 #include "admission/supervisor_end.hpp"
 #include "gateway/crowding.hpp"
+#include "gateway/handover/handover.pb.h"
 #include "gateway/orders.pb.h"
 #include "gateway/shard/request_traits.hpp"
 #include "gateway/shard_report.hpp"
@@ -36,7 +37,8 @@ class Supervisor {
 
   /// `shard_command` starts a process that runs a Shard. It adds its status and metrics to the node, and
   /// follows its reloads.
-  Supervisor(node::Node& node, std::vector<std::string> shard_command, Handlers handlers);
+  Supervisor(node::Node& node, std::vector<std::string> shard_command, Handlers handlers,
+             const handover::Header* predecessor = nullptr);
 
   /// Sends new clients elsewhere and lets the connections end. Calls back when none is left, or waiting
   /// longer is in vain.
@@ -45,7 +47,9 @@ class Supervisor {
   /// For a hand-over. `leaving` is as the first stage of a drain, and `shut` takes no new client or guest.
   enum class Stance : std::uint8_t { open, leaving, shut };
   void set_stance(Stance stance) { stance_ = stance; }
-  /// Whether it has started far enough for a request to run, here or on a detour.
+  /// What keeps some request from running here. The words cross a hand-over.
+  [[nodiscard]] const std::set<std::string>& lacks() const { return lacks_; }
+  /// Whether it has started far enough to serve all that its predecessor could, here or on a detour.
   [[nodiscard]] bool can_serve() const { return can_serve_; }
 
   ipc::ShardPool& shards() { return shards_; }
@@ -99,6 +103,8 @@ class Supervisor {
   Dismissal dismissal_{node_};
   bool is_dismissed_ = false;
   Stance stance_ = Stance::open;
+  std::set<std::string> lacks_;
+  std::set<std::string> predecessor_lacked_;
   bool can_serve_ = false;
   bool has_had_site_ = false;
   bool has_started_ = false;  // all its shards have been ready
