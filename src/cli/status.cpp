@@ -133,8 +133,9 @@ Table describe_slow_confirmations(const Json& mesh) {
   if (names.empty()) return {};
   return {{fmt::format("Slow to have requests confirmed, and so refusing some below the cap: {}",
                        fmt::join(names, " "))},
-          {"Set `expect_continue = true` for the service if its server bears that, or else `count_on_ack = "
-           "true`."},
+          {"Set `application_http2 = true` for the service if its server speaks HTTP/2, or `expect_continue "
+           "= true` "
+           "if it bears that, or else `count_on_ack = true`."},
           {"docs/cap.md says what each gives up."}};
 }
 

@@ -1,7 +1,5 @@
 #include "proxy/check_connection.hpp"
 
-#include "proxy/upstream/pool.hpp"
-
 namespace seawall::proxy {
 namespace {
 
@@ -24,9 +22,9 @@ Task<bool> CheckConnection::take_permit() {
 
 Task<bool> CheckConnection::connect() {
   connecting_since_ = Clock::now();
-  stream_ =
-      co_await connect_to(context_.poller, fiber_, application_,
-                          tls_ != nullptr ? tls_->new_session() : nullptr, Clock::now() + kCheckTimeout);
+  stream_ = co_await connect_to(context_.poller, fiber_, application_,
+                                tls_ != nullptr ? tls_->new_session() : nullptr, protocol_,
+                                Clock::now() + kCheckTimeout);
   connecting_since_.reset();
   co_return stream_ != nullptr;
 }

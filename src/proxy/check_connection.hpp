@@ -7,6 +7,7 @@
 
 #include "proxy/http/parser.hpp"
 #include "proxy/limbo.hpp"
+#include "proxy/upstream/pool.hpp"
 #include "proxy/worker/abandoned.hpp"
 
 namespace seawall::proxy {
@@ -28,8 +29,9 @@ struct CheckContext {
 class CheckConnection {
  public:
   /// `tls` is null for plain HTTP, and must outlive this.
-  CheckConnection(CheckContext& context, const Endpoint& application, const TlsContext* tls)
-      : context_(context), application_(application), tls_(tls) {}
+  CheckConnection(CheckContext& context, const Endpoint& application, const TlsContext* tls,
+                  Protocol protocol = Protocol::http1)
+      : context_(context), application_(application), tls_(tls), protocol_(protocol) {}
 
   /// For the next request. False if the cap refuses, or the application is barred.
   Task<bool> take_permit();
@@ -44,6 +46,7 @@ class CheckConnection {
   /// Call it a few times a second.
   void tick(Instant now);
 
+  [[nodiscard]] Protocol protocol() const { return protocol_; }
   Fiber& fiber() { return fiber_; }
   Stream& stream() { return *stream_; }
   Parser& answer() { return answer_; }
@@ -52,6 +55,7 @@ class CheckConnection {
   CheckContext& context_;
   Endpoint application_;
   const TlsContext* tls_;
+  Protocol protocol_;
   std::optional<SharedPermit> permit_;  // once the cap has ruled
   SharedPermit unanswered_;             // from the sending of a request until its answer
   std::optional<Instant> connecting_since_;

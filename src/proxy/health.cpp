@@ -139,10 +139,11 @@ std::string describe_trial(const HealthChecks::Finding& finding) {
 }  // namespace
 
 struct HealthChecks::Target {
-  Target(CheckContext& context, Finding start, std::shared_ptr<const std::optional<TlsContext>> service_tls)
+  Target(CheckContext& context, Finding start, std::shared_ptr<const std::optional<TlsContext>> service_tls,
+         Protocol protocol)
       : finding(std::move(start)),
         tls(std::move(service_tls)),
-        checks(context, finding.application, *tls ? &**tls : nullptr),
+        checks(context, finding.application, *tls ? &**tls : nullptr, protocol),
         trials(context, finding.application, *tls ? &**tls : nullptr) {}
 
   Finding finding;
@@ -188,12 +189,13 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
     // Both are slow to make.
     const auto tls = std::make_shared<const std::optional<TlsContext>>(application_tls(service));
     const HostChoice host(service);
-    const std::string manner =
-        fmt::format("{} {} {} {}", service.health_path(), service.health_host(), service.application_name(),
-                    std::hash<std::string>()(service.application_ca()));
+    const std::string manner = fmt::format(
+        "{} {} {} {} {}", service.application_http2(), service.health_path(), service.health_host(),
+        service.application_name(), std::hash<std::string>()(service.application_ca()));
     for (const std::string& application : service.applications()) {
-      Target& target = *targets_.emplace_back(std::make_unique<Target>(
-          context_, Finding{service.name(), Endpoint::parse(application).value()}, tls));
+      Target& target = *targets_.emplace_back(
+          std::make_unique<Target>(context_, Finding{service.name(), Endpoint::parse(application).value()},
+                                   tls, service.application_http2() ? Protocol::http2 : Protocol::http1));
       target.host = host;
       for (const auto& old : before) {
         if (old->finding.service != service.name() || old->finding.application != target.finding.application)
@@ -201,7 +203,7 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
         target.finding.healthy = old->finding.healthy;
         target.finding.has_passed = old->finding.has_passed && old->manner == manner;
         target.finding.source = old->finding.source;
-        target.finding.trial = old->finding.trial;
+        if (!service.application_http2()) target.finding.trial = old->finding.trial;
         target.failures = old->failures;
         target.host->resume(*old->host);
       }
@@ -228,8 +230,9 @@ Task<> HealthChecks::watch(Target& target) {
     Finding& finding = target.finding;
     if (const bool healthy = failures < kFailuresThatSicken;
         healthy != std::exchange(finding.healthy, healthy)) {
-      spdlog::warn("the application of {} at {} is {}", finding.service, finding.application.to_string(),
-                   healthy ? "healthy again" : "failing its health check");
+      spdlog::warn("the application of {} at {} is {}{}", finding.service, finding.application.to_string(),
+                   healthy ? "healthy again" : "failing its health check",
+                   !healthy && target.checks.protocol() == Protocol::http2 ? " over HTTP/2" : "");
     }
     while (co_await target.checks.fiber().wait(next)) {
     }

@@ -8,7 +8,7 @@ from rig.shell import sh, spawn
 
 NODE = """
 const log = require('fs').openSync('reads', 'a');
-require('http').createServer((request, answer) => {
+require('%s').createServer((request, answer) => {
   require('fs').writeSync(log, (request.headers['x-read-at'] ?? Date.now() / 1000) + '\\n');
   const delay = new URL(request.url, 'http://a').searchParams.get('delay');
   request.resume().on('end', () => setTimeout(() => answer.end('paid'), 1000 * delay));
@@ -53,8 +53,8 @@ server.serve_forever()
 
 
 class Server:
-    """`kind` is nginx (four workers before Node), nginx-reuseport, node, threads, silent (threads that never say 100),
-    or forked (two processes of threads on one listening socket)."""
+    """`kind` is nginx (four workers before Node), nginx-reuseport, nginx-http2, node, node-http2, threads,
+    silent (threads that never say 100), or forked (two processes of threads on one listening socket)."""
 
     def __init__(self, kind, port=8080):
         self.kind = kind
@@ -62,9 +62,10 @@ class Server:
             Path(f"threads{port}.py").write_text(THREADS % (kind != "silent", port, kind == "forked"))
             self.process = spawn(kind, f"{sys.executable} threads{port}.py", "app-a")
             return
-        Path("server.js").write_text(NODE % (port if kind == "node" else 8081))
+        is_behind_nginx = kind.startswith("nginx")
+        Path("server.js").write_text(NODE % ("http2" if kind == "node-http2" else "http", 8081 if is_behind_nginx else port))
         self.process = spawn("node", "node server.js", "app-a")
-        if kind != "node":
+        if is_behind_nginx:
             Path("nginx.conf").write_text(NGINX % kind.partition("-")[2])
             self.process = spawn("nginx", "nginx -p . -e stderr -c nginx.conf", "app-a")
 

@@ -19,11 +19,12 @@ from rig.open_bug import excused_if
 from rig.shell import background, paced, require, sh, together, until
 
 CAP = 100
-CONFIRMING = ["nginx", "node", "threads"]
+CONFIRMING = ["nginx", "node", "threads", "nginx-http2", "node-http2"]
 
 
 def start(kind, extra="", expect=True):
-    mesh = Mesh(cap=CAP, own_applications=True, extra=extra + "[gateway.service.payments]\nexpect_continue = true\n" * expect)
+    setting = "application_http2" if kind.endswith("http2") else "expect_continue"
+    mesh = Mesh(cap=CAP, own_applications=True, extra=extra + f"[gateway.service.payments]\n{setting} = true\n" * expect)
     server = Server(kind)
     return mesh.up(), server
 

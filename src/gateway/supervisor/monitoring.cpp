@@ -118,6 +118,8 @@ void Supervisor::collect(node::Metrics& metrics) const {
   metrics.counter("proxy_replays_total", "Repeats that got a stored answer.", counters.replays());
   metrics.counter("proxy_passthrough_bytes_total", "Bytes passed through unopened, in both directions.",
                   counters.passed_bytes());
+  metrics.counter("proxy_refused_streams_total",
+                  "Requests that an application turned away over HTTP/2, unrun.", counters.refused_streams());
   metrics.counter("proxy_masked_answers_total", "Answers in which an address was hidden.", counters.masked());
   for (int status_class = 2; status_class <= 5; ++status_class) {
     metrics.counter("proxy_answers_total", "Answers of the applications.", counters.answers(status_class),

@@ -93,6 +93,8 @@ class Stream {
   [[nodiscard]] int socket() const { return transport_->socket(); }
   [[nodiscard]] Duration round_trip() const { return transport_->round_trip(); }
   [[nodiscard]] detour::Pipe* pipe() const { return transport_->pipe(); }
+  [[nodiscard]] bool translates_to_http2() const { return transport_->translates_to_http2(); }
+  [[nodiscard]] bool refused_request() const { return transport_->refused_request(); }
 
   [[nodiscard]] bool uses_tls() const { return tls_ != nullptr; }
   /// Null unless the peer is a client that has shown a certificate.

@@ -24,7 +24,7 @@ bool Transport::must_give_way(Duration worked) {
 }
 
 void Transport::wake() {
-  if (whole_ != nullptr) return poller_.enqueue(*whole_);
+  if (whole_ != nullptr) return whole_->on_part_ready();
   reads_in_a_row_ = 0;
   if (fiber_ != nullptr) fiber_->wake();
 }

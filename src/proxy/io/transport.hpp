@@ -83,12 +83,18 @@ class Transport : protected Poller::Listener {
   [[nodiscard]] virtual int socket() const { return -1; }
   /// Null for a TCP connection.
   [[nodiscard]] virtual detour::Pipe* pipe() const { return nullptr; }
+  /// Whether the peer speaks HTTP/2, though this is written and read as HTTP/1.1.
+  [[nodiscard]] virtual bool translates_to_http2() const { return false; }
+  /// Whether such a peer has said that it did not, and will not, act on the last request.
+  [[nodiscard]] virtual bool refused_request() const { return false; }
 
  protected:
   explicit Transport(Poller& poller) : poller_(poller) {}
 
   /// Call it last, since the fiber may destroy this transport.
   void wake();
+  /// A transport that belongs to this one has had an event.
+  virtual void on_part_ready() { poller_.enqueue(*this); }
 
   Poller& poller_;
 

@@ -16,6 +16,8 @@ constexpr Duration kLongWait = 250ms;
 /// A host's refusal that comes within this leaves time to try another.
 constexpr Duration kEarlyRefusal = 600ms;
 constexpr size_t kFewWebSockets = 8;
+/// To the applications of one origin.
+constexpr int kMostResends = 3;
 
 }  // namespace
 
@@ -214,7 +216,7 @@ Task<Next> Exchange::forward() {
     co_return co_await refuse({Refusal::gateway_busy});
   std::optional<Pool::Lease> lease;
   const Duration spent_at_home = is_guest() ? history_.passage->spent_ms() * 1ms : 0ms;
-  co_await service_->pool.take(fiber_, lease, asked_ + kTimeToConnect - spent_at_home);
+  co_await service_->pool.take(fiber_, lease, asked_ + kTimeToConnect - spent_at_home, is_websocket);
   if (!lease) co_return co_await ask_again(true);
   if (request_.is_abandoned()) co_return Ending::broken;
   ticket_->mark_sent(lease->application());
@@ -231,12 +233,25 @@ Task<Next> Exchange::forward() {
     is_delivered = trouble && relay.delivered_request();
   }
   lease->count_outcome(status_ == 0 || status_ >= 400);
+  if (trouble && status_ == 0 && lease->stream().refused_request()) {
+    lease.reset();
+    co_return co_await take_back();
+  }
   if (trouble && ticket_ && !ticket_->is_known_read()) {
     status_ != 0 ? ticket_->report_received() : abandon(std::move(*lease), is_delivered);
   }
   lease.reset();
   if (trouble) co_return co_await refuse(*trouble);
   co_return reply_.next();
+}
+
+// The request never ran, so it starts afresh, with a new permit. Of a long body, too much has gone.
+Task<Next> Exchange::take_back() {
+  ++context_.counters.refused_streams();
+  ticket_->leave_key_unused(0);
+  ticket_->report_received();
+  if (request_.is_long()) return refuse({Refusal::no_application});
+  return ask_again(++refused_streams_ > kMostResends);
 }
 
 Task<Next> Exchange::ask_again(bool found_no_application) {

@@ -65,6 +65,8 @@ class Exchange final : Relay::Policy {
   Task<Next> answer_repeat(const std::string& stored_bytes);
   Task<Next> forward();
   Task<Next> take_detour(Verdict::Detour route);
+  /// After the application has refused its stream.
+  Task<Next> take_back();
   Task<Next> ask_again(bool found_no_application);
   void abandon(Pool::Lease lease, bool is_delivered);
   void on_uploaded() override {
@@ -93,6 +95,7 @@ class Exchange final : Relay::Policy {
   bool held_back_ = false;
   std::optional<std::uint64_t> refused_by_;  // the host of its first detour
   bool has_bad_key_ = false;
+  int refused_streams_ = 0;
   bool is_in_doubt_ = false;   // a silent host may yet run it, so no refusal can say that it will not run
   bool keyed_ = false;         // until the application declines
   bool leaves_trace_ = false;  // its answer is a redirect that declines

@@ -145,8 +145,9 @@ void Call::on_final_head() {
   const bool risks_body =
       had_body && (!is_body_safe_to_leave() || likely_left_body(request_.head(), head, has_continued_));
   // A server that fails, or refuses an upgrade, may close without saying so.
-  may_reuse_ = may_keep && head.status >= 200 && head.status < 500 && !asks_for_websocket(request_.head()) &&
-               !risks_body && !may_have_stray_body(request_.head(), head);
+  const bool ends_cleanly = head.status >= 200 && head.status < 500 && !asks_for_websocket(request_.head()) &&
+                            !risks_body && !may_have_stray_body(request_.head(), head);
+  may_reuse_ = may_keep && (ends_cleanly || application_.translates_to_http2());
   if (sent_whole_) choose_ending();
 }
 

@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "base/asio_address.hpp"
+#include "proxy/upstream/http2_transport.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -19,6 +20,8 @@ constexpr Duration kAvoidAfterFailure = 2s;
 /// The news of a backlog is repeated within this, for as long as it lasts.
 constexpr Duration kBacklogNews = 250ms;
 constexpr size_t kMaxAttempts = 3;
+/// Each request over HTTP/2 brings a PING, and Jetty ends a connection at 128 of those in a second.
+constexpr Duration kBetweenPings = 10ms;
 
 /// Linux tries every even port before an odd one, so connect() takes 20 times as long once half are in use.
 /// From 6.8 on it takes the next free one for a socket with a range of its own. This range narrows nothing.
@@ -31,11 +34,18 @@ void use_any_port(const UniqueFd& fd) {
 }  // namespace
 
 Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint, TlsSession tls,
-                                         Instant deadline) {
+                                         Protocol protocol, Instant deadline) {
   const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(endpoint);
   UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   use_any_port(fd);
   if (!fd || (connect(fd.get(), peer.data(), peer.size()) != 0 && errno != EINPROGRESS)) co_return nullptr;
+  if (protocol == Protocol::http2) {
+    auto transport = std::make_unique<Http2Transport>(poller, std::move(fd), std::move(tls));
+    if (!co_await transport->open(fiber, deadline)) co_return nullptr;
+    auto stream = std::make_unique<Stream>(std::move(transport), nullptr);
+    stream->attach(&fiber);
+    co_return stream;
+  }
   auto stream = std::make_unique<Stream>(poller, std::move(fd), std::move(tls));
   stream->attach(&fiber);
   if (co_await stream->handshake(deadline) != Io::done) co_return nullptr;
@@ -53,6 +63,7 @@ Pool::Lease::~Lease() {
 
 // After a pass that is out of date the connection still rests, unused, so that the next one overlaps it.
 bool Pool::Lease::on_answer(Instant now, bool had_body) {
+  if (pool_.protocol_ == Protocol::http2) return link_.stream->translates_to_http2();
   member_.body_reuse.on_alive(link_.opened, now);
   link_.had_body = had_body;
   if (had_body && member_.body_reuse.count_body(now)) pool_.request_trial(member_.endpoint);
@@ -69,13 +80,17 @@ void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeo
 }
 
 Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
-           size_t max_connections, bool expects_continue)
+           size_t max_connections, const wire::Service& declared)
     : poller_(poller),
       tls_(std::move(tls)),
       members_(endpoints.size()),
       max_connections_(max_connections),
-      expects_continue_(expects_continue) {
-  for (size_t i = 0; i < endpoints.size(); ++i) members_[i].endpoint = endpoints[i];
+      protocol_(declared.application_http2() ? Protocol::http2 : Protocol::http1),
+      expects_continue_(declared.expect_continue() && protocol_ == Protocol::http1) {
+  for (size_t i = 0; i < endpoints.size(); ++i) {
+    members_[i].endpoint = endpoints[i];
+    members_[i].keeps_connections = protocol_ == Protocol::http2;
+  }
 }
 
 void Pool::deal_turns(Instant now) {
@@ -125,7 +140,18 @@ Pool::Link Pool::take_resting(Member& member, Instant now) {
   return {};
 }
 
-Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
+Pool::Link Pool::take_resting_http2(Member& member, Instant now) const {
+  for (size_t place = member.resting.size(); place-- > 0;) {
+    if (now < member.resting[place].link.taken + kBetweenPings && !is_mostly_used()) continue;
+    Resting found = std::move(member.resting[place]);
+    member.resting.erase(member.resting.begin() + static_cast<std::ptrdiff_t>(place));
+    if (now < found.usable_until && found.link.stream->is_quiet()) return std::move(found.link);
+  }
+  return {};
+}
+
+Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, bool for_websocket) {
+  const Protocol protocol = for_websocket ? Protocol::http1 : protocol_;
   std::vector<const Member*> tried;
   while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
     const Instant now = Clock::now();
@@ -133,7 +159,9 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
     Member& member = choose(now, tried);
     member.failures.take_turn();
     if (member.health == Health::barred) co_return;
-    Link link = take_resting(member, now);
+    Link link;
+    if (protocol == protocol_)
+      link = protocol == Protocol::http2 ? take_resting_http2(member, now) : take_resting(member, now);
     if (!link.stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
       // Those that are as likely to answer share the time.
       const auto rivals = std::ranges::count_if(members_, [&](const Member& other) {
@@ -144,9 +172,10 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
       link.opened = now;
       link.stream = co_await connect_to(poller_, fiber, member.endpoint,
                                         tls_ ? member.resumption.offer(tls_->new_session()) : nullptr,
-                                        now + std::max(attempt, kShortestAttempt));
+                                        protocol, now + std::max(attempt, kShortestAttempt));
     }
     if (link.stream) {
+      link.taken = now;
       link.stream->attach(&fiber);
       link.stream->reset_on_close(true);
       lease.emplace(*this, member, std::move(link));
@@ -160,7 +189,7 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
 void Pool::succeed(Pool& old) {
   for (Member& before : old.members_) {
     for (Member& member : members_) {
-      if (member.endpoint != before.endpoint) continue;
+      if (member.endpoint != before.endpoint || protocol_ != old.protocol_) continue;
       member.keeps_connections = before.keeps_connections;
       member.body_reuse = before.body_reuse;
     }

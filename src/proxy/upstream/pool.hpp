@@ -6,6 +6,9 @@
 // the moment it is taken. Some servers close after every answer without saying so, so none is reused until
 // one has stayed open for a while. After a request with a body, BodyReuse decides too.
 //
+// Over HTTP/2, GOAWAY settles a request that crosses a close, and no body can be mistaken for a request. So
+// neither trial is needed.
+//
 // Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
 // close the kernel would go on sending a request that had been given up.
 #pragma once
@@ -28,16 +31,19 @@ namespace seawall::proxy {
 /// From its question, for a request to find a connection. A refusal then comes within 2 s.
 constexpr Duration kTimeToConnect = 1500ms;
 
+enum class Protocol : std::uint8_t { http1, http2 };
+
 /// Opens a connection for `fiber`. Null if that fails by `deadline`, which leaves no doubt that nothing was
 /// sent.
 Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint, TlsSession tls,
-                                         Instant deadline);
+                                         Protocol protocol, Instant deadline);
 
 class Pool {
   struct Member;
   struct Link {
     std::unique_ptr<Stream> stream;
     Instant opened;
+    Instant taken;
     bool is_reused = false;
     bool had_body = false;  // with its last request
   };
@@ -70,11 +76,11 @@ class Pool {
   };
 
   Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
-       size_t max_connections, bool expects_continue);
+       size_t max_connections, const wire::Service& declared);
 
   /// Tries the least busy healthy application first, and then the others that are not barred. Leaves `lease`
-  /// empty if all fail, or little is left until `deadline`.
-  Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline);
+  /// empty if all fail, or little is left until `deadline`. A WebSocket always gets HTTP/1.1.
+  Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, bool for_websocket = false);
 
   /// Counts a connection that another process opened. It leaves `stream` alone if the application is none of
   /// its own.
@@ -95,6 +101,8 @@ class Pool {
   void close_stale(Instant now);
   /// Whether the operator has said that the applications bear `Expect: 100-continue`.
   [[nodiscard]] bool expects_continue() const { return expects_continue_; }
+  /// Whether the applications say that they have read a request, before they answer it.
+  [[nodiscard]] bool confirms_early() const { return expects_continue_ || protocol_ == Protocol::http2; }
   [[nodiscard]] size_t connections() const;
   [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
   [[nodiscard]] bool is_mostly_used() const { return 4 * connections() > 3 * max_connections_; }
@@ -126,11 +134,13 @@ class Pool {
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   static void end_trial(Member& member, Instant now);
   static Link take_resting(Member& member, Instant now);
+  Link take_resting_http2(Member& member, Instant now) const;
 
   Poller& poller_;
   std::optional<TlsContext> tls_;
   std::vector<Member> members_;
   size_t max_connections_;
+  Protocol protocol_;
   bool expects_continue_;
   size_t turn_ = 0;
 };

@@ -130,11 +130,11 @@ std::shared_ptr<Service> Server::make_service(const wire::Service& declared, siz
     applications.push_back(Endpoint::parse(text).value());
   auto service = std::make_shared<Service>(
       declared.name(), endpoints_of(declared), client_tls(declared), hiders_.of(declared.name()),
-      Pool(context_.poller, applications, application_tls(declared), most_connections,
-           declared.expect_continue()),
+      Pool(context_.poller, applications, application_tls(declared), most_connections, declared),
       KeyPolicy(declared.keys()), nullptr,
       declared.has_passthrough() ? std::optional(declared.passthrough()) : std::nullopt,
-      declared.count_on_ack(), declared.http2(), declared.application_http2());
+      declared.count_on_ack() && !declared.application_http2(), declared.http2(),
+      declared.application_http2());
   service->pool.request_trial = [this, name = declared.name()](const Endpoint& application) {
     wire::BodyTrial wanted;
     wanted.set_service(name);

@@ -1,0 +1,291 @@
+// A real proxy before an application that sends exactly the HTTP/2 frames that a test gives it.
+// tests/faults/test_http2_applications.py has the real servers.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <nghttp2/nghttp2.h>
+#include <poll.h>
+
+#include "base/bytes.hpp"
+#include "tests/proxy_support/rig.hpp"
+
+namespace seawall::test {
+namespace {
+
+using proxy::Field;
+using proxy::Io;
+using testing::ElementsAre;
+using Outcome = Report::Outcome;
+
+constexpr std::string_view kPayment = "POST /pay HTTP/1.1\r\nHost: a\r\nContent-Length: 3\r\n\r\npay";
+
+std::string number(std::uint32_t value, int bytes = 4) {
+  std::string text;
+  while (bytes-- > 0) text += static_cast<char>(value >> (8 * bytes));
+  return text;
+}
+
+std::string frame(int type, int flags, std::uint32_t stream, std::string_view payload = "") {
+  return number(payload.size(), 3) + number(type, 1) + number(flags, 1) + number(stream) +
+         std::string(payload);
+}
+
+/// One connection, at the application.
+class Script {
+ public:
+  explicit Script(Peer& peer) : peer_(peer) {
+    peer_.send(frame(NGHTTP2_SETTINGS, 0, 0));
+    if (await(NGHTTP2_CLIENT_MAGIC_LEN)) peer_.input.consume(NGHTTP2_CLIENT_MAGIC_LEN);
+  }
+
+  /// Reads until `enough` holds, or else up to the PING behind a request. False if the connection ended
+  /// first.
+  bool read(const std::function<bool()>& enough = [] { return false; }) {
+    constexpr size_t kHeaderBytes = 9;
+    while (!enough()) {
+      if (!await(kHeaderBytes)) return false;
+      const std::string header(peer_.input.view().substr(0, kHeaderBytes));
+      const size_t size = as_bytes(header)[1] << 8 | as_bytes(header)[2];
+      if (!await(kHeaderBytes + size)) return false;
+      const std::string payload(peer_.input.view().substr(kHeaderBytes, size));
+      peer_.input.consume(kHeaderBytes + size);
+      if (header[3] == NGHTTP2_HEADERS) stream = as_bytes(header)[7] << 8 | as_bytes(header)[8];
+      if (header[3] == NGHTTP2_DATA) body += payload;
+      if (header[3] != NGHTTP2_PING) continue;
+      ack = frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, payload);
+      break;
+    }
+    return true;
+  }
+
+  [[nodiscard]] std::string fields(const std::vector<Field>& all, bool ends = false) const {
+    std::string block;
+    for (const auto& [name, value] : all)
+      block.append(number(name.size(), 2)).append(name).append(number(value.size(), 1)).append(value);
+    return frame(NGHTTP2_HEADERS, NGHTTP2_FLAG_END_HEADERS | (ends ? 1 : 0), stream, block);
+  }
+  [[nodiscard]] std::string head() const { return fields({{":status", "200"}}); }
+  [[nodiscard]] std::string data(std::string_view part, bool ends = false) const {
+    return frame(NGHTTP2_DATA, ends ? 1 : 0, stream, part);
+  }
+  [[nodiscard]] std::string paid() const { return head() + data("paid", true); }
+  [[nodiscard]] std::string reset(std::uint32_t code) const {
+    return frame(NGHTTP2_RST_STREAM, 0, stream, number(code));
+  }
+  static std::string goaway(std::uint32_t last) {
+    return frame(NGHTTP2_GOAWAY, 0, 0, number(last) + number(0));
+  }
+
+  void send(std::string_view bytes) { peer_.send(bytes); }
+  void wait_for_end() { peer_.read_to_end(); }
+  void close() { peer_.finish_sending(); }
+  bool stays_quiet() {
+    pollfd state{.fd = peer_.fd(), .events = POLLIN};
+    return peer_.input.empty() && poll(&state, 1, 200) == 0;
+  }
+
+  std::uint32_t stream = 0;
+  std::string body;
+  std::string ack;
+
+ private:
+  bool await(size_t bytes) {
+    while (peer_.input.view().size() < bytes) {
+      if (peer_.receive() != Io::done) return false;
+    }
+    return true;
+  }
+
+  Peer& peer_;
+};
+
+class Http2Applications : public testing::Test {
+ protected:
+  static proxy::wire::Setup setup_for(const Application& application, double timeout_s = 60) {
+    auto setup = plain_setup({application.endpoint()});
+    setup.mutable_services(0)->set_application_http2(true);
+    setup.set_application_timeout_s(timeout_s);
+    return setup;
+  }
+
+  /// `respond` is called for each request, once its PING has come.
+  void serve(const std::function<void(Script&)>& respond) {
+    application.handle_raw([this, respond](Peer& peer) {
+      for (Script script(peer); script.read();) {
+        ++requests;
+        respond(script);
+      }
+    });
+  }
+
+  /// Its status, and the body or the refusal's name.
+  std::string pay() {
+    const auto answer = rig.connect().ask(kPayment);
+    if (!answer) return "cut";
+    const std::string* refusal = answer->head.find("Seawall-Status");
+    return fmt::format("{} {}", answer->head.status, refusal != nullptr ? *refusal : answer->body);
+  }
+
+  std::vector<Outcome> outcomes(size_t count) {
+    EXPECT_TRUE(eventually([&] { return rig.all_reports().size() >= count; }));
+    std::vector<Outcome> all;
+    for (const Report& report : rig.all_reports()) all.push_back(report.outcome);
+    return all;
+  }
+
+  std::atomic<int> requests = 0;
+  std::atomic<bool> may_close = false;
+  Application application;
+  Rig rig{setup_for(application)};
+};
+
+TEST_F(Http2Applications, ThePingsAcknowledgementConfirmsARequestBeforeItsAnswer) {
+  serve([this](Script& script) {
+    EXPECT_THAT(rig.all_reports(), testing::IsEmpty());
+    script.send(script.ack);
+    EXPECT_THAT(outcomes(1), ElementsAre(Outcome::continued));
+    script.send(script.paid());
+  });
+  EXPECT_EQ(pay(), "200 paid");
+}
+
+TEST_F(Http2Applications, AnEarlierRequestsAcknowledgementConfirmsNothing) {
+  serve([this](Script& script) {
+    if (script.stream == 1) return script.send(script.paid());
+    const size_t before = rig.all_reports().size();
+    script.send(frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, std::string("\1\0\0\0\0\0\0\0", 8)));
+    std::this_thread::sleep_for(100ms);
+    EXPECT_EQ(rig.all_reports().size(), before);
+    script.send(script.head() + script.data("again", true));
+  });
+  EXPECT_TRUE(eventually([&] { return pay() == "200 again"; }));
+}
+
+TEST_F(Http2Applications, ThePingDoesNotOvertakeABodyThatWaitsForItsWindow) {
+  const std::string body(200'000, 'b');
+  application.handle_raw([&](Peer& peer) {
+    Script script(peer);
+    script.read([&] { return script.body.size() == NGHTTP2_INITIAL_WINDOW_SIZE; });
+    EXPECT_TRUE(script.stays_quiet());
+    script.send(frame(NGHTTP2_WINDOW_UPDATE, 0, 0, number(body.size())) +
+                frame(NGHTTP2_WINDOW_UPDATE, 0, script.stream, number(body.size())));
+    script.read();
+    EXPECT_EQ(script.body.size(), body.size());
+    script.send(script.ack + script.paid());
+    script.wait_for_end();
+  });
+  const std::string request =
+      fmt::format("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n{}", body.size(), body);
+  EXPECT_EQ(rig.connect().ask(request).value().body, "paid");
+}
+
+TEST_F(Http2Applications, ARequestThatWasTurnedAwayIsSentAgain) {
+  serve([this](Script& script) {
+    const int turn = requests;
+    script.send(turn == 1   ? script.reset(NGHTTP2_REFUSED_STREAM) + script.ack
+                : turn == 2 ? Script::goaway(0) + script.ack
+                            : script.paid());
+  });
+  EXPECT_EQ(pay(), "200 paid");
+  EXPECT_EQ(requests, 3);
+}
+
+TEST_F(Http2Applications, OnlyGoawayIsBelievedOfARequestThatMayHaveArrivedWithoutItsPing) {
+  serve([this](Script& script) {
+    script.send(requests == 1 ? Script::goaway(0) : script.reset(NGHTTP2_REFUSED_STREAM));
+  });
+  const std::string request =
+      "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2000\r\n\r\n" + std::string(2000, 'b');
+  EXPECT_EQ(rig.connect().ask(request).value().head.status, 502);
+  EXPECT_EQ(requests, 2);
+}
+
+TEST_F(Http2Applications, OneThatIsAlwaysTurnedAwayIsRefusedAsNotRun) {
+  serve([](Script& script) { script.send(script.reset(NGHTTP2_REFUSED_STREAM)); });
+  EXPECT_EQ(pay(), "503 no_application");
+  EXPECT_LE(requests, 4);
+}
+
+TEST_F(Http2Applications, NoOtherEndingLetsARequestBeSentAgain) {
+  const std::vector<std::function<std::string(Script&)>> endings{
+      [](Script&) { return ""; },
+      [](Script& script) { return script.ack; },
+      [](Script& script) { return script.ack + script.reset(NGHTTP2_REFUSED_STREAM); },
+      [](Script& script) { return script.ack + Script::goaway(0); },
+      [](Script& script) { return Script::goaway(script.stream); },
+      [](Script& script) { return script.reset(NGHTTP2_NO_ERROR); },
+      [](Script& script) { return script.reset(NGHTTP2_PROTOCOL_ERROR); },
+      [](Script& script) { return script.reset(NGHTTP2_CANCEL) + Script::goaway(0); },
+      [](Script& script) {
+        return script.fields({{":status", "100"}}) + script.reset(NGHTTP2_REFUSED_STREAM);
+      },
+      [](Script& script) { return script.head() + Script::goaway(0); },
+      [](Script& script) { return script.head() + script.data("pa") + script.reset(NGHTTP2_NO_ERROR); },
+      [](Script& script) {
+        return script.fields({{":status", "200"}, {"content-length", "4"}}) + script.data("paid");
+      },
+      [](Script& script) {
+        return script.fields({{":status", "200"}, {"content-length", "9"}}) + script.data("paid", true);
+      },
+      [](Script& script) { return script.fields({{":status", "200"}, {"a", "b\r\nset-cookie: c"}}, true); },
+      [](Script& script) { return script.fields({{":status", "101"}}); },
+      [](Script&) { return "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"; },
+  };
+  for (const auto& ending : endings) {
+    SCOPED_TRACE(&ending - endings.data());
+    requests = 0;
+    serve([&](Script& script) {
+      script.send(ending(script));
+      script.close();
+    });
+    EXPECT_THAT(pay(), testing::AnyOf("502 outcome_unknown", "cut"));
+    EXPECT_EQ(requests, 1);
+  }
+}
+
+TEST_F(Http2Applications, AStreamThatGoawayIncludesIsStillAnswered) {
+  serve([](Script& script) {
+    script.send(Script::goaway(script.stream));
+    script.send(script.paid());
+  });
+  for (int turn = 0; turn < 3; ++turn) {
+    EXPECT_EQ(pay(), "200 paid");
+    std::this_thread::sleep_for(20ms);
+  }
+  EXPECT_EQ(requests, 3);
+  EXPECT_EQ(application.connections(), 3);
+}
+
+TEST_F(Http2Applications, TrailersSurviveAStatedLength) {
+  serve([](Script& script) {
+    script.send(
+        script.fields({{":status", "200"}, {"content-type", "application/grpc"}, {"content-length", "5"}}) +
+        script.data(std::string(5, '\0')) + script.fields({{"grpc-status", "7"}}, true));
+  });
+  const proxy::Answer answer = rig.connect().ask(kPayment).value();
+  ASSERT_EQ(answer.trailers.size(), 1);
+  EXPECT_EQ(answer.trailers[0].value, "7");
+}
+
+TEST_F(Http2Applications, AServerOfHttp1GetsNoRequest) {
+  EXPECT_EQ(pay(), "503 no_application");
+  for (const proxy::Answer& receipt : application.receipts()) EXPECT_NE(receipt.head.target, "/pay");
+}
+
+TEST_F(Http2Applications, ARequestThatIsGivenUpKeepsItsPermitUntilItsOwnPingIsAcknowledged) {
+  rig.set_up(setup_for(application, 0.3));
+  serve([this](Script& script) {
+    EXPECT_THAT(outcomes(1), ElementsAre(Outcome::watched));
+    script.send(frame(NGHTTP2_SETTINGS, 0, 0) + frame(NGHTTP2_PING, 0, 0, "12345678"));
+    const size_t sweeps = rig.sweeps();
+    EXPECT_TRUE(eventually([&] { return rig.sweeps() > sweeps + 2; }));
+    EXPECT_THAT(outcomes(1), ElementsAre(Outcome::watched));
+    script.send(script.ack);
+    eventually([this] { return may_close.load(); });
+  });
+  EXPECT_EQ(pay(), "504 application_timeout");
+  EXPECT_THAT(outcomes(2), ElementsAre(Outcome::watched, Outcome::received));
+  may_close = true;
+}
+
+}  // namespace
+}  // namespace seawall::test
