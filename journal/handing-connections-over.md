@@ -38,6 +38,11 @@ With seed 504 and otherwise as above, requests were released 0.8 s after the par
 
 The new process also used to wait 8 s for a service whose applications were down all along, and held every other service's requests meanwhile. It now waits only for what its predecessor had.
 
+## WebSockets
+
+A WebSocket has the state of its search for addresses, which can hold a half-decoded archive. Writing that down was not tried. Between two of the application's messages the search holds nothing, so a held
+WebSocket stops reading there, and crosses as a passthrough link does, with the head of its handshake. One on a detour has its other end in a second gateway's session with the old run, and is still reset.
+
 ## Wrong guesses
 
 - That waiting for a kernel socket to empty would do. One client that heard nothing held a restart for 60 s. The send queue now crosses too.

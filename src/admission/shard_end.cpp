@@ -40,6 +40,13 @@ bool ShardEnd::must_leave_room(const IpAddress& client) const {
   return shard_.must_leave_room(source_of(client), node_.config().gateway.max_connections);
 }
 
+void ShardEnd::spare(std::span<const std::uint64_t> connections, Instant until) {
+  std::string message(ipc::bytes_of(Note{Note::Kind::spare}));
+  message += ipc::bytes_of(until);
+  for (const std::uint64_t connection : connections) message += ipc::bytes_of(connection);
+  node_.channel().send(ipc::Subject::admission, message);
+}
+
 void ShardEnd::settle_continued(Instant now) {
   for (; !continued_.empty() && continued_.front().first <= now; continued_.pop_front()) {
     if (Permit* permit = continued_.front().second) permit->report_read();

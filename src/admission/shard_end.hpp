@@ -22,6 +22,7 @@ struct Note {
     silence,  ///< See Permit::report_silence().
     settled,  ///< The permit of a silence with an `own_end`.
     lost,     ///< The request's connection is gone. The supervisor says when to release its permit.
+    spare,    ///< An Instant and connections' numbers follow. They are not to be evicted before then.
   };
 
   Kind kind = Kind::summary;
@@ -63,6 +64,7 @@ class ShardEnd {
     shard().open(connection, client, can_evict);
   }
   void on_closed(std::uint64_t connection) { shard().close(connection); }
+  void spare(std::span<const std::uint64_t> connections, Instant until);
 
   /// With the latest allowance. Call it afresh to screen a request or ask for a permit.
   TimedShard& shard() {

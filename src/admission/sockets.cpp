@@ -8,9 +8,14 @@ namespace seawall::admission {
 
 void Sockets::open(ConnectionId connection, const IpAddress& client, bool can_evict) {
   if (!places_.emplace(connection, open_.size()).second) return;
-  open_.emplace_back(connection, client, can_evict);
+  open_.emplace_back(connection, client, can_evict ? Instant() : Instant::max());
   Holding& holding = holdings_[source_of(client)];
   holding.peak = std::max(holding.peak, ++holding.count);
+}
+
+void Sockets::spare(ConnectionId connection, Instant until) {
+  if (const auto place = places_.find(connection); place != places_.end())
+    open_[place->second].spared_until = std::max(open_[place->second].spared_until, until);
 }
 
 std::optional<SourceId> Sockets::unlist(ConnectionId connection) {
@@ -77,8 +82,8 @@ std::vector<Sockets::ConnectionId> Sockets::evict(size_t most, bool very_short, 
   const size_t start = random_.below(open_.size());
   const size_t stride = std::max<size_t>(1, open_.size() / (kSampleForEach * most + 1));
   for (size_t step = 0; step < open_.size(); step += stride) {
-    const auto& [connection, client, can_evict] = open_[(start + step) % open_.size()];
-    if (!can_evict) continue;
+    const auto& [connection, client, spared_until] = open_[(start + step) % open_.size()];
+    if (now < spared_until) continue;
     const SourceId source = source_of(client);
     const float repeats = sources.repeats(source, now);
     sample.emplace_back(holdings_.at(source).staying() / (1 + repeats), connection, source, repeats);

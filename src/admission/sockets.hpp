@@ -20,6 +20,8 @@ class Sockets {
 
   void open(ConnectionId connection, const IpAddress& client, bool can_evict = true);
   void close(ConnectionId connection);
+  /// It is not evicted before then.
+  void spare(ConnectionId connection, Instant until);
   void close_if(const std::function<bool(ConnectionId)>& condition);
 
   [[nodiscard]] size_t count() const { return open_.size() + leaving_.size(); }
@@ -46,7 +48,7 @@ class Sockets {
   struct Open {
     ConnectionId id = 0;
     IpAddress client;
-    bool can_evict = true;
+    Instant spared_until;
   };
 
   struct Holding {

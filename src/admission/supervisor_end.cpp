@@ -112,8 +112,14 @@ void SupervisorEnd::listen_to_mesh() {
 
 void SupervisorEnd::receive(size_t shard, const ipc::Message& message) {
   const auto note = ipc::from_bytes<Note>(message.bytes);
-  if (note.kind != Note::Kind::summary) return custody_.handle(shard, note);
   const std::string_view bytes = std::string_view(message.bytes).substr(sizeof(Note));
+  if (note.kind == Note::Kind::spare) {
+    const auto until = ipc::from_bytes<Instant>(bytes);
+    for (size_t at = sizeof until; at < bytes.size(); at += sizeof(std::uint64_t))
+      supervisor_.spare(shard, ipc::from_bytes<std::uint64_t>(bytes.substr(at)), until);
+    return;
+  }
+  if (note.kind != Note::Kind::summary) return custody_.handle(shard, note);
   is_busy_[shard] = !bytes.empty();
   if (const auto summary = decode_summary(as_bytes(bytes))) {
     supervisor_.handle_summary(shard, *summary, Clock::now());

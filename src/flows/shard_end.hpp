@@ -45,6 +45,8 @@ class ShardEnd {
     std::function<bool(const Caller&)> admit;
     /// Follows each admission at once.
     std::function<void(Connection)> accept;
+    /// These connections' site has gone. Until then, their clients' silence may be none of their doing.
+    std::function<void(std::vector<std::uint64_t> flows, Instant until)> on_stranded = [](auto&&...) {};
   };
 
   /// Only this needs CAP_SYS_ADMIN and CAP_NET_ADMIN. `mesh` is a packet lane, `config` must outlive this,

@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 import pytest
+from test_open_connections import WEBSOCKET
 
 from rig.application import fullest_second
 from rig.certificates import certificate
@@ -176,6 +177,40 @@ def test_an_endless_answer_is_reset_and_holds_nothing_up():
     mesh.must("restart a1")
     with pytest.raises(ConnectionResetError):
         link.makefile("rb").read()
+
+
+@pytest.mark.several_shards
+@pytest.mark.both_tcps
+def test_websockets_lose_no_message_and_still_hide_addresses():
+    mesh = Mesh(services=[Service(port=443, tls="tls")]).up()
+    secret, opened = mesh.address["app-a"].encode(), []
+
+    def echo(request):
+        """Answers each number with a message in two frames, which part the address between them."""
+        if not request.headers["Upgrade"]:
+            return request.answer()
+        opened.append(request)
+        request.wfile.write(b"HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
+        while frame := request.rfile.read(14):
+            request.wfile.write(b"\x01\x0d" + frame[6:] + b" " + secret[:4])
+            time.sleep(0.02)
+            request.wfile.write(bytes([0x80, len(secret) - 4]) + secret[4:])
+
+    def talker(pause):
+        link, numbers = mesh.client().connect(30), itertools.count()
+        link.sendall(request_bytes("/socket", body=b"", method="GET", headers=WEBSOCKET))
+        require(b" 101 " in link.recv(4096), "the WebSocket did not open")
+        reader = link.makefile("rb")
+
+        def talk():
+            time.sleep(pause)
+            link.sendall(b"\x81\x88\0\0\0\0" + (number := b"n%06dx" % next(numbers)))
+            frames = reader.read(13 + len(secret))
+            return frames[2:10] == number and secret not in frames[2:15] + frames[17:]
+        return talk
+    with mesh.handling_with(echo):
+        assert all(while_restarting(mesh, [talker(pause) for pause in (0, 0, 0.01, 0.1, 5)], times=2))
+    assert len(opened) == 5
 
 
 def test_a_program_that_cannot_start_costs_nothing():

@@ -341,10 +341,21 @@ void ConnectionTable::make_room(size_t excess, Instant now) {
   for (const packet::Flow& flow : closed_.choose(excess, source_share(), now)) dismiss(flow, now);
 }
 
+// What was sent through their site in its last second is lost, and no acknowledgement will come to say so.
+void ConnectionTable::help_stranded(Instant now) {
+  std::vector<std::uint64_t> ids;
+  for (const packet::Flow& flow : stalls_.take_stranded()) {
+    tcp_.retransmit_all(flow, now);
+    if (const FlowState* state = find_in_use(flow)) ids.push_back(state->id.value);
+  }
+  if (!ids.empty()) handlers_.on_stranded(std::move(ids), now + kStallPatience);
+}
+
 void ConnectionTable::tick(Instant now, double idle_share) {
   router_.reconsider(now);
   tcp_.tick(now);
   for (const packet::Flow& flow : stalls_.tick(now, idle_share)) abort(flow, now);
+  help_stranded(now);
   const auto revisit_due = [this, now](auto& reminders, auto revisit) {
     while (!reminders.empty() && reminders.begin()->first <= now) {
       const Reminder reminder = reminders.extract(reminders.begin()).mapped();

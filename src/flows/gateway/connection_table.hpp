@@ -106,6 +106,7 @@ class ConnectionTable {
   void send(const packet::TcpPacket& segment, ByteView ip, Instant now);
   void refuse(const Handshake& handshake, WayIn way);
   void abort(const packet::Flow& flow, Instant now);
+  void help_stranded(Instant now);
   void send_reset(const packet::Flow& flow, const FlowState& state);
   void end_socket(const packet::Flow& flow, Instant now);
   void evict(const packet::Flow& flow, Instant now);

@@ -168,7 +168,9 @@ void StallWatch::sweep(Instant now) {
                              now - state.last_probed >= kProbePeriodOnALossyLink &&
                              losses_.is_full(state.way);
     const bool is_routine = (is_its_turn || needs_check) && !router_.is_short_of_cpu(state.way.site);
-    if (everyone || is_routine || suspects_.contains(state.way.site)) {
+    const bool is_suspect = suspects_.contains(state.way.site);
+    if (is_suspect && !router_.reaches(state.way.site)) stranded_.push_back(flow);
+    if (everyone || is_routine || is_suspect) {
       doubt(flow, state, now);
     } else if (needs_nudges) {
       enqueue(flow, state, now);

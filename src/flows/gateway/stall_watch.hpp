@@ -59,6 +59,9 @@ class StallWatch {
   /// Call several times in each kVisitPeriod. Returns the flows that are past saving.
   [[nodiscard]] std::vector<packet::Flow> tick(Instant now, double idle_share);
 
+  /// The flows whose site has gone since the last call. Their clients cannot be heard until routes move.
+  [[nodiscard]] std::vector<packet::Flow> take_stranded() { return std::exchange(stranded_, {}); }
+
   /// Whether a client that has been silent for so long may be nudged, though none of its bytes is known to be
   /// missing.
   [[nodiscard]] bool may_nudge(Duration silence, Instant now) const;
@@ -109,6 +112,7 @@ class StallWatch {
   LinkLosses common_losses_;
   std::set<mesh::NodeId> reachable_;
   std::set<mesh::NodeId> suspects_;
+  std::vector<packet::Flow> stranded_;
   std::vector<mesh::NodeId> sound_sites_;
   Instant last_tick_;
   Instant next_sweep_;

@@ -1,5 +1,6 @@
 #include "flows/tcp/fast_path.hpp"
 
+#include <climits>
 #include <utility>
 
 #include "filter/cookie.hpp"
@@ -206,6 +207,13 @@ void FastPath::retransmit_if_due(Instant now, Output output) {
   lost_ = unacknowledged_.size();
   resent_ = 0;
   resend(1, now, output);
+}
+
+void FastPath::retransmit_all(Instant now, Output output) {
+  is_timing_ = false;
+  lost_ = unacknowledged_.size();
+  resent_ = 0;
+  resend(INT_MAX, now, output);
 }
 
 void FastPath::probe_window_if_due(Instant now, Output output) {

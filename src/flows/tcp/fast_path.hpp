@@ -48,6 +48,8 @@ class FastPath {
   }
   /// If the retransmission timer has run out, sends the oldest segment again and backs off.
   void retransmit_if_due(Instant now, Output output);
+  /// Sends all that is unacknowledged again, for a client that can hear and cannot be heard.
+  void retransmit_all(Instant now, Output output);
   /// For while a writer waits for room, since the segment that opens the window may be lost (RFC
   /// 9293, 3.8.6.1).
   void probe_window_if_due(Instant now, Output output);

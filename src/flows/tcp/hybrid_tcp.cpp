@@ -126,6 +126,12 @@ void HybridTcp::nudge(const packet::Flow& flow, std::uint32_t acknowledged) {
   kernel_.write(nudge_about(segment_to_client(flow, packet::kAck, acknowledged, 0)));
 }
 
+void HybridTcp::retransmit_all(const packet::Flow& flow, Instant now) {
+  const auto found = connections_.find(flow);
+  if (found != connections_.end() && !(*found)->is_in_kernel())
+    (*found)->fast_.retransmit_all(now, output_at(now));
+}
+
 // When a window has closed on bytes in flight, Linux bears silence for only twice kLongestTimeout. So it is
 // shown the client's last word again. The fast path gives up on nobody.
 void HybridTcp::repeat_closed_window(const packet::Flow& flow, std::uint32_t received,

@@ -38,6 +38,8 @@ class HybridTcp {
   void receive_too_big(const packet::Flow& flow, ByteView ip, Instant now);
   /// Halves the wait before the next retransmission. `acknowledged` is the number that the client expects.
   void nudge(const packet::Flow& flow, std::uint32_t acknowledged);
+  /// See FastPath::retransmit_all(). The kernel repeats only the oldest segment.
+  void retransmit_all(const packet::Flow& flow, Instant now);
   /// Keeps a connection whose client has closed its window, and fallen silent, from being given up.
   void repeat_closed_window(const packet::Flow& flow, std::uint32_t received, std::uint32_t acknowledged);
   /// Ends the connection as if its client had reset it, if `received` is the number that we expect.

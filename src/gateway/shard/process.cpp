@@ -47,7 +47,7 @@ void run_shard() {
   UniqueFd spent_cookies = std::move(node.channel().await(ipc::Subject::flows).descriptors.at(0));
   tunnel.emplace(node.loop(), node.mesh(), node.config(), std::move(spent_cookies),
                  proxy::DescriptorBudget::of_this_process().client_sockets,
-                 flows::ShardEnd::Handlers{admit, accept});
+                 flows::ShardEnd::Handlers{admit, accept, std::bind_front(&Shard::spare, &shard)});
   handover::ShardEnd handover(node, shard, *tunnel);
   node.run();
 }

@@ -101,6 +101,11 @@ void Shard::accept(std::uint64_t flow, const Endpoint& client, size_t service,
   server_.adopt(flow, name, client, std::move(transport), is_protected(client.address));
 }
 
+void Shard::spare(const std::vector<std::uint64_t>& flows, Instant until) {
+  admission_.spare(flows, until);
+  server_.spare(flows, until);
+}
+
 void Shard::resume(std::uint64_t flow, const Endpoint& client, std::unique_ptr<proxy::Transport> transport,
                    const proxy::parked::Connection& state, UniqueFd application) {
   admission_.on_opened(flow, client.address, server_.can_evict(state.service()));

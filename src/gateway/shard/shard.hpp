@@ -19,6 +19,8 @@ class Shard {
   /// Must follow admit() at once. Number flows upward.
   void accept(std::uint64_t flow, const Endpoint& client, size_t service,
               std::unique_ptr<proxy::Transport> transport);
+  /// Until then, these are neither evicted nor closed as idle.
+  void spare(const std::vector<std::uint64_t>& flows, Instant until);
   /// For those transports.
   proxy::Poller& poller() { return server_.poller(); }
 

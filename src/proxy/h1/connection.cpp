@@ -3,6 +3,7 @@
 #include "proxy/h1/reply.hpp"
 #include "proxy/parked.pb.h"
 #include "proxy/request/exchange.hpp"
+#include "proxy/request/websocket.hpp"
 #include "proxy/tls/hello_reader.hpp"
 
 namespace seawall::proxy {
@@ -22,13 +23,13 @@ constexpr int kUsualPipeline = 4;
 
 Connection::Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
                        bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat,
-                       std::vector<Seat*>& ended, const parked::Connection* inherited)
+                       std::vector<Seat*>& ended, const parked::Connection* inherited, UniqueFd application)
     : ClientConnection(std::move(service), client_address, seat),
       context_(context),
       is_exempt_(is_exempt),
       predates_drain_(!context.conditions.draining()),
       client_(std::move(transport), nullptr),
-      task_(run(ended)) {
+      task_(application ? run_inherited_websocket(*inherited, std::move(application), ended) : run(ended)) {
   client_.attach(&fiber_);
   if (inherited != nullptr) {
     client_.resume(inherited->client());
@@ -53,7 +54,8 @@ void Connection::evict(bool must_hurry) {
 }
 
 bool Connection::awaits_name() const {
-  return service_->virtual_hosts != nullptr && !client_.uses_tls() && (is_idle() || request_->is_in_head());
+  return service_->virtual_hosts != nullptr && !client_.uses_tls() &&
+         (is_idle() || (request_ != nullptr && request_->is_in_head()));
 }
 
 void Connection::check_credentials() {
@@ -77,14 +79,16 @@ void Connection::review(Instant now) {
   has_lapsed_ |= now >= certified_until_;
   seat_.review_at = cut_for_ ? Fiber::kNever : evicted_ || has_lapsed_ ? now : certified_until_;
   if (cut_for_ || (!evicted_ && !has_lapsed_)) return;
-  const std::optional<Phase> phase = exchange_ != nullptr ? std::optional(exchange_->phase()) : std::nullopt;
+  const std::optional<Phase> phase = exchange_ != nullptr ? std::optional(exchange_->phase())
+                                     : reply_ != nullptr  ? std::optional(Phase::streaming)
+                                                          : std::nullopt;
   if (leaving_since_ == Fiber::kNever || phase == Phase::waiting) leaving_since_ = now;
   const Duration taken = now - leaving_since_;
   if (evicted_ && taken >= (must_hurry_ ? kGrace : kClientPatience) && (phase || is_ending_))
     return cut(Ending::evicted);
   if (has_lapsed_ && (phase == Phase::reading || (phase == Phase::streaming && taken >= kGrace)))
     return cut(Ending::broken);
-  phase ? exchange_->make_last() : fiber_.wake();
+  exchange_ != nullptr ? exchange_->make_last() : fiber_.wake();
 }
 
 void Connection::cut(Ending ending) {
@@ -100,13 +104,15 @@ bool Connection::holds_drain() {
 }
 
 ClientConnection::Rest Connection::rest() {
+  if (reply_ != nullptr && reply_->websocket != nullptr) return reply_->websocket->rest(is_held_);
   if (exchange_ != nullptr) return exchange_->holds_drain() ? Rest::busy : Rest::endless;
   // One that is closing has only to deliver its last answer. The FIN counts as a byte.
   if (is_ending_) return client_.unacknowledged_bytes() > 1 ? Rest::busy : Rest::endless;
   return Rest::at_rest;
 }
 
-bool Connection::park(parked::Connection& state, int& /*socket*/) {
+bool Connection::park(parked::Connection& state, int& socket) {
+  if (reply_ != nullptr && (has_lapsed_ || !reply_->websocket->park(state, socket))) return false;
   parked::Connection::Http& http = *state.mutable_http();
   http.set_is_established(is_established_);
   if (held_since_ != Fiber::kNever) http.set_held_since_ns(held_since_.time_since_epoch() / 1ns);
@@ -132,7 +138,7 @@ Task<> Connection::run(std::vector<Seat*>& ended) {
 }
 
 Task<Ending> Connection::serve() {
-  std::optional<Ending> ending;
+  std::optional<Ending> ending = cut_for_;
   if (!is_established_) {
     ending = co_await shake_hands();
     is_established_ = !ending;
@@ -152,9 +158,9 @@ Task<Ending> Connection::serve() {
 Instant Connection::idle_deadline() const {
   if (evicted_) return idle_since_ + (used_ ? 0s : kGrace);
   if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kFirstRequestSoon);
-  if (used_) return idle_since_ + context_.idle_timeout;
   const bool gives_way = context_.conditions.crowded() && !is_exempt_;
-  return idle_since_ + std::min(gives_way ? kFirstRequestSoon : kClientPatience, context_.idle_timeout);
+  const Duration patience = used_ ? Duration::max() : gives_way ? kFirstRequestSoon : kClientPatience;
+  return std::max(idle_since_ + std::min(patience, context_.idle_timeout), seat_.spared_until);
 }
 
 std::optional<Ending> Connection::reason_to_leave(Instant now) const {
@@ -257,10 +263,12 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
                     {!used_, eager, waited_in_vain_, last_was_refused_, owes_move_, last_found_no_room_});
   exchange_ = &exchange;
   request_ = &request;
+  reply_ = &reply;
   if (!is_exempt_) context_.sockets.watch(client_, SocketMemory::Peer::client, source_of(client_address_));
   const Next next = co_await exchange.run();
   exchange_ = nullptr;
   request_ = nullptr;
+  reply_ = nullptr;
   context_.sockets.rest(client_);
   used_ = owes_bytes_ = true;
   last_was_refused_ = exchange.was_refused();

@@ -12,6 +12,7 @@ namespace seawall::proxy {
 
 class Exchange;
 class H1Request;
+class Reply;
 
 class Connection final : public ClientConnection {
  public:
@@ -19,11 +20,11 @@ class Connection final : public ClientConnection {
   /// its seat to `ended`, and can be destroyed. An inherited one begins held.
   Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
              bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended,
-             const parked::Connection* inherited = nullptr);
+             const parked::Connection* inherited = nullptr, UniqueFd application = {});
 
   void evict(bool must_hurry) override;
   void review(Instant now) override;
-  [[nodiscard]] bool is_idle() const override { return exchange_ == nullptr; }
+  [[nodiscard]] bool is_idle() const override { return reply_ == nullptr; }
   [[nodiscard]] bool awaits_name() const override;
   [[nodiscard]] bool holds_drain() override;
   [[nodiscard]] Rest rest() override;
@@ -31,6 +32,9 @@ class Connection final : public ClientConnection {
 
  private:
   Task<> run(std::vector<Seat*>& ended);
+  /// `state` lasts only until the first wait.
+  Task<> run_inherited_websocket(const parked::Connection& state, UniqueFd socket, std::vector<Seat*>& ended);
+  Task<Ending> resume_websocket(const parked::Connection& state, UniqueFd socket);
   Task<Ending> serve();
   Task<std::optional<Ending>> start_tls_by_name();
   Task<std::optional<Ending>> shake_hands();
@@ -71,6 +75,7 @@ class Connection final : public ClientConnection {
   Instant certified_until_ = Fiber::kNever;
   Exchange* exchange_ = nullptr;  // while it runs, as is the next
   const H1Request* request_ = nullptr;
+  Reply* reply_ = nullptr;  // an inherited WebSocket has one too
   Stream client_;
   std::unique_ptr<Lookahead> lookahead_;
   Task<> task_;

@@ -29,11 +29,15 @@ Task<> H1Reply::send_interim(const Head& head) {
 
 Stream& H1Reply::begin_tunnel(Head head) {
   mark_begun(head);
+  resume_tunnel();
+  write_head(unsent_, head, framing_);
+  return client_;
+}
+
+void H1Reply::resume_tunnel() {
   is_endless_ = true;
   framing_.kind = Framing::Kind::until_close;
   next_ = Ending::finished;
-  write_head(unsent_, head, framing_);
-  return client_;
 }
 
 void H1Reply::begin(Head head, std::optional<std::uint64_t> length) {

@@ -15,6 +15,8 @@ class H1Reply final : public Reply {
   Task<Next> refuse(Refusal refusal, Ending ending) override;
   Task<> send_interim(const Head& head) override;
   Stream& begin_tunnel(Head head) override;
+  /// For a tunnel that another process began.
+  void resume_tunnel();
   void begin(Head head, std::optional<std::uint64_t> length) override;
   Task<Next> send_part(std::string_view part, bool is_last, Duration patience,
                        const std::vector<Field>& trailers) override;

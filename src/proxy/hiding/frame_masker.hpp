@@ -20,6 +20,10 @@ class FrameMasker {
   bool mask(std::string_view& input, std::string& out);
   /// Whether it has stopped within an archive. Call mask() again before waiting for more input.
   [[nodiscard]] bool is_busy() const { return archives_.is_busy(); }
+  /// Whether all that it has taken has left, so that a new masker could go on from here.
+  [[nodiscard]] bool is_between_messages() const {
+    return ends_message_ && unread_ == 0 && frames_.empty() && !is_busy();
+  }
   [[nodiscard]] const ArchiveSearch& archives() const { return archives_; }
   [[nodiscard]] bool has_changed() const { return data_.has_changed() || control_.has_changed(); }
 
@@ -40,7 +44,7 @@ class FrameMasker {
   std::string masked_;
   std::uint64_t unread_ = 0;  // of the last frame's data
   std::uint64_t data_bytes_ = 0;
-  bool ends_message_ = false;
+  bool ends_message_ = true;
 };
 
 }  // namespace seawall::proxy

@@ -295,8 +295,9 @@ Task<std::optional<Trouble>> Relay::relay_websocket() {
   keeps_copy_ = false;
   report({});
   Stream& client = reply_.begin_tunnel(head_);
-  reply_.end_with(co_await carry_websocket(context_, fiber_, client, reply_, lease_.stream(), service_.hider,
-                                           viewer_, window_));
+  WebSocket websocket(context_, fiber_, client, reply_, lease_.stream(), lease_.application(), service_.hider,
+                      viewer_, window_);
+  reply_.end_with(co_await websocket.carry());
   co_return std::nullopt;
 }
 

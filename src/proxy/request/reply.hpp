@@ -13,6 +13,8 @@ namespace seawall::proxy {
 /// How the connection ends, or nothing if it can take another request.
 using Next = std::optional<Ending>;
 
+class WebSocket;
+
 class Reply {
  public:
   /// The connection ends after this answer.
@@ -49,6 +51,7 @@ class Reply {
 
   /// Called while the client takes nothing, so that the other direction flows. Returns whether it moved.
   std::function<bool()> while_blocked;
+  WebSocket* websocket = nullptr;  ///< While it carries one.
   RequestId request_id = RequestId::draw();
 
  protected:

@@ -1,60 +1,104 @@
 #include "proxy/request/websocket.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "proxy/hiding/frame_masker.hpp"
+#include "proxy/parked.pb.h"
 #include "proxy/request/arrival.hpp"
 #include "proxy/tcp/pump.hpp"
 
 namespace seawall::proxy {
 
-Task<Ending> carry_websocket(Context& context, Fiber& fiber, Stream& client, Reply& reply,
-                             Stream& application, const Hider& hider, const Viewer& viewer,
-                             DecoderMemory& window) {
-  Pump upstream(client, application);
-  FrameMasker masker(hider, viewer);
-  reply.while_blocked = [&] { return upstream.run() > 0; };
-  const absl::Cleanup at_end = [&] {
-    reply.while_blocked = nullptr;
-    context.counters.masked() += masker.has_changed();
-  };
+/// A hand-over waits no longer for the end of a message.
+constexpr Duration kBriefMessage = 500ms;
+
+WebSocket::WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& reply, Stream& application,
+                     const Endpoint& application_address, const Hider& hider, const Viewer& viewer,
+                     DecoderMemory& window)
+    : context_(context),
+      fiber_(fiber),
+      client_(client),
+      reply_(reply),
+      application_(application),
+      application_address_(application_address),
+      hider_(hider),
+      viewer_(viewer),
+      window_(window),
+      masker_(hider, viewer),
+      is_searched_(hider.is_on()) {
+  reply_.websocket = this;
+}
+
+WebSocket::~WebSocket() {
+  reply_.websocket = nullptr;
+  reply_.while_blocked = nullptr;
+  context_.counters.masked() += masker_.has_changed();
+}
+
+bool WebSocket::is_between_messages() const {
+  return awaits_input_ && (!is_searched_ || masker_.is_between_messages());
+}
+
+ClientConnection::Rest WebSocket::rest(const bool& is_held) {
+  using Rest = ClientConnection::Rest;
+  is_held_ = &is_held;
+  if (application_.socket() < 0) return Rest::endless;  // on a detour
+  if (client_.is_closing() || application_.is_closing()) return Rest::endless;
+  if (is_between_messages()) return Rest::at_rest;
+  return Clock::now() - message_began_ < kBriefMessage ? Rest::busy : Rest::endless;
+}
+
+bool WebSocket::park(parked::Connection& state, int& socket) {
+  parked::Connection::WebSocket& saved = *state.mutable_http()->mutable_websocket();
+  saved.set_application_address(application_address_.to_string());
+  saved.set_is_searched(is_searched_);
+  write_head(*saved.mutable_request(), viewer_.request, {});
+  socket = application_.socket();
+  return application_.park(*saved.mutable_application());
+}
+
+Task<Ending> WebSocket::carry() {
+  Pump upstream(client_, application_);
+  reply_.while_blocked = [&] { return upstream.run() > 0; };
   const std::vector<Field> no_trailers;
-  const bool is_searched = hider.is_on();
   while (true) {
     // Hiding has been turned on, and these frames may be compressed.
-    if (!is_searched && hider.is_on()) co_return Ending::answer_cut;
-    std::string_view unread = application.input.view();
-    std::string frames(is_searched ? "" : std::exchange(unread, {}));
+    if (!is_searched_ && hider_.is_on()) co_return Ending::answer_cut;
+    std::string_view unread = application_.input.view();
+    std::string frames(is_searched_ ? "" : std::exchange(unread, {}));
     const Instant began = Clock::now();
-    const bool is_clean = masker.mask(unread, frames);
+    const bool is_clean = masker_.mask(unread, frames);
     const Duration worked = Clock::now() - began;
-    application.input.consume(application.input.view().size() - unread.size());
-    if (const Next broken = co_await reply.send_part(frames, false, kClientPatience, no_trailers))
+    application_.input.consume(application_.input.view().size() - unread.size());
+    if (const Next broken = co_await reply_.send_part(frames, false, kClientPatience, no_trailers))
       co_return *broken;
-    const size_t archive_bytes = masker.archives().decoder_bytes() + masker.archives().held_bytes();
-    if (!is_clean || !co_await window.follow(fiber, archive_bytes, archive_bytes)) {
+    const size_t archive_bytes = masker_.archives().decoder_bytes() + masker_.archives().held_bytes();
+    if (!is_clean || !co_await window_.follow(fiber_, archive_bytes, archive_bytes)) {
       spdlog::warn(
           "a WebSocket was cut: a message cannot be searched for addresses, or one cannot be taken out");
       co_return Ending::answer_cut;
     }
-    if (masker.is_busy()) {
+    if (masker_.is_busy()) {
       upstream.run();
-      if (application.must_give_way(worked)) co_await fiber.wait(Fiber::kNever);
+      if (application_.must_give_way(worked)) co_await fiber_.wait(Fiber::kNever);
       continue;
     }
 
-    Instant deadline = Clock::now() + context.idle_timeout;
+    const bool was_between_messages = !is_searched_ || masker_.is_between_messages();
+    awaits_input_ = true;
+    Instant deadline = Clock::now() + context_.idle_timeout;
     while (true) {
-      if (upstream.run() > 0) deadline = Clock::now() + context.idle_timeout;
+      if (upstream.run() > 0) deadline = Clock::now() + context_.idle_timeout;
       // If the application takes no more, its last frames may still be there.
       if (upstream.state() == Pump::State::sender_failed) co_return Ending::broken;
-      if (context.conditions.closing() || Clock::now() >= deadline) co_return Ending::idle;
-      const Io result = application.must_give_way() ? Io::blocked : application.try_receive();
+      if (context_.conditions.closing() || Clock::now() >= deadline) co_return Ending::idle;
+      const bool is_held = was_between_messages && is_held_ != nullptr && *is_held_;
+      const Io result = is_held || application_.must_give_way() ? Io::blocked : application_.try_receive();
       if (result == Io::done) break;
       if (result != Io::blocked) co_return result == Io::closed ? Ending::finished : Ending::answer_cut;
-      co_await fiber.wait(Clock::now() + 1s);
+      co_await fiber_.wait(Clock::now() + 1s);
     }
+    awaits_input_ = false;
+    if (was_between_messages) message_began_ = Clock::now();
   }
 }
 

@@ -1,15 +1,49 @@
 // Carries a WebSocket, once the application has answered its handshake with 101.
 #pragma once
 
+#include "proxy/hiding/frame_masker.hpp"
 #include "proxy/request/reply.hpp"
 #include "proxy/worker/decoder_memory.hpp"
+#include "proxy/worker/seat.hpp"
 
 namespace seawall::proxy {
 
-/// Until the application closes, either side breaks, both are idle for too long, or the gateway shuts down.
-/// `client` is what the reply gave when it began its tunnel.
-Task<Ending> carry_websocket(Context& context, Fiber& fiber, Stream& client, Reply& reply,
-                             Stream& application, const Hider& hider, const Viewer& viewer,
-                             DecoderMemory& window);
+class WebSocket {
+ public:
+  /// `client` is what the reply gave when it began its tunnel. All the arguments must outlive this.
+  WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& reply, Stream& application,
+            const Endpoint& application_address, const Hider& hider, const Viewer& viewer,
+            DecoderMemory& window);
+  WebSocket(const WebSocket&) = delete;
+  WebSocket& operator=(const WebSocket&) = delete;
+  ~WebSocket();
+
+  /// Until the application closes, either side breaks, both are idle for too long, or the gateway shuts down.
+  Task<Ending> carry();
+
+  /// For a hand-over, which can take it between two of the application's messages. From now on it stops there
+  /// while `is_held`.
+  [[nodiscard]] ClientConnection::Rest rest(const bool& is_held);
+  /// As ClientConnection::park(), but for the client's stream.
+  [[nodiscard]] bool park(parked::Connection& state, int& socket);
+
+ private:
+  [[nodiscard]] bool is_between_messages() const;
+
+  Context& context_;
+  Fiber& fiber_;
+  Stream& client_;
+  Reply& reply_;
+  Stream& application_;
+  Endpoint application_address_;
+  const Hider& hider_;
+  const Viewer& viewer_;
+  DecoderMemory& window_;
+  FrameMasker masker_;
+  bool is_searched_;
+  bool awaits_input_ = false;
+  const bool* is_held_ = nullptr;
+  Instant message_began_;
+};
 
 }  // namespace seawall::proxy

@@ -6,6 +6,7 @@ ClientConnection::ClientConnection(std::shared_ptr<Service> service, const IpAdd
                                    Seat& seat)
     : seat_(seat), fiber_(seat.deadline), service_(std::move(service)), client_address_(client_address) {
   seat.review_at = Fiber::kNever;
+  seat.spared_until = {};
 }
 
 void ClientConnection::ban() {

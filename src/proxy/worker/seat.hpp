@@ -72,6 +72,7 @@ class ClientConnection {
 struct Seat {
   Instant deadline = Fiber::kNever;
   Instant review_at = Fiber::kNever;
+  Instant spared_until;  ///< Its client may be out of hearing, so it is not closed as idle before then.
   std::uint64_t number = 0;
   std::unique_ptr<ClientConnection> connection;
 };

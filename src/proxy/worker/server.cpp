@@ -230,8 +230,9 @@ void Server::adopt(std::uint64_t number, const std::string& service, const Endpo
     seat.connection = std::make_unique<Passthrough>(context_, slot, client, is_exempt, std::move(transport),
                                                     seat, ended_, inherited, std::move(application));
   } else {
-    seat.connection = std::make_unique<Connection>(context_, slot, client.address, is_exempt,
-                                                   std::move(transport), seat, ended_, inherited);
+    seat.connection =
+        std::make_unique<Connection>(context_, slot, client.address, is_exempt, std::move(transport), seat,
+                                     ended_, inherited, std::move(application));
   }
   if (is_holding_) seat.connection->set_held(true);
   if (inherited != nullptr) unreviewed_.push_back(&seat);
@@ -251,6 +252,13 @@ void Server::ban(const IpAddress& source) {
 
 void Server::evict(std::uint64_t number, bool must_hurry) {
   if (connections() > 0) newly_evicted_[number] |= must_hurry;
+}
+
+void Server::spare(std::span<const std::uint64_t> numbers, Instant until) {
+  const absl::flat_hash_set<std::uint64_t> spared(numbers.begin(), numbers.end());
+  for (Seat& seat : seats_) {
+    if (spared.contains(seat.number)) seat.spared_until = until;
+  }
 }
 
 void Server::on_backlog(const Endpoint& application) {

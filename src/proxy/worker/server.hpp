@@ -58,6 +58,8 @@ class Server {
   void ban(const IpAddress& source);
   /// Closes it, as soon as that loses no request. If it must hurry, it has only seconds.
   void evict(std::uint64_t number, bool must_hurry = false);
+  /// See Seat::spared_until.
+  void spare(std::span<const std::uint64_t> numbers, Instant until);
   /// New connections wait at that application, so it closes one that is reused.
   void on_backlog(const Endpoint& application);
   void on_trial(const wire::BodyTrial& trial);
