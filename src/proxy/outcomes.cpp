@@ -34,6 +34,10 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"gateway_busy", 503, true, "The gateway is at its limit. The request was not carried out."},
     {"no_application", 503, false, "The service cannot be reached. The request was not carried out."},
     {"ledger_unavailable", 503, false, "The key cannot be recorded now. The request was not carried out."},
+    {"out_of_turn", 503, false,
+     "An earlier request on this connection is not known to have reached the service. This one was not "
+     "carried "
+     "out."},
     {"key_running", 409, true, "An earlier request with this key may still be running. Try again."},
     {"key_held", 409, true,
      "The request was not carried out, but its key is held until a network fault ends."},
@@ -102,6 +106,11 @@ Answer answer_for(Refusal refusal) {
 
 bool closes_connection(Refusal refusal) {
   return wording(refusal).closes;
+}
+
+bool is_for_room(Refusal refusal) {
+  return refusal == Refusal::over_cap || refusal == Refusal::slow_down || refusal == Refusal::gateway_busy ||
+         refusal == Refusal::no_application;
 }
 
 std::uint64_t Counters::unavailable() const {

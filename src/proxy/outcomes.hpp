@@ -26,6 +26,7 @@ enum class Refusal : std::uint8_t {
   gateway_busy,
   no_application,
   ledger_unavailable,
+  out_of_turn,
   key_running,
   key_held,
   key_outcome_lost,
@@ -45,6 +46,8 @@ std::optional<Refusal> refusal_named(std::string_view name);
 Answer answer_for(Refusal refusal);
 /// True where the stream cannot be trusted any more, or a later request might overtake this one.
 bool closes_connection(Refusal refusal);
+/// As against one that says what is wrong with the request or its key.
+bool is_for_room(Refusal refusal);
 
 enum class Ending : std::uint8_t {
   client_closed,

@@ -4,6 +4,7 @@
 namespace seawall::proxy::parked {
 
 class Connection;
+class Http2;
 class Records;
 class Stream;
 class Tls;

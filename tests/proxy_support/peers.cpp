@@ -34,7 +34,7 @@ Peer::Peer(UniqueFd socket) : socket_(std::move(socket)) {
   setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
 }
 
-bool Peer::connect_tls(const Identity* own, const std::string& server_name) {
+bool Peer::connect_tls(const Identity* own, const std::string& server_name, std::string_view alpn) {
   const std::unique_ptr<SSL_CTX, proxy::TlsDeleter> context(SSL_CTX_new(TLS_client_method()));
   if (own != nullptr) {
     const TempDirectory folder;
@@ -46,6 +46,7 @@ bool Peer::connect_tls(const Identity* own, const std::string& server_name) {
   tls_.reset(SSL_new(context.get()));
   SSL_set1_groups_list(tls_.get(), "X25519");  // as browsers and SDKs offer
   if (!server_name.empty()) SSL_set_tlsext_host_name(tls_.get(), server_name.c_str());
+  SSL_set_alpn_protos(tls_.get(), as_bytes(alpn).data(), alpn.size());
   SSL_set_fd(tls_.get(), fd());
   return SSL_connect(tls_.get()) == 1;
 }

@@ -28,7 +28,8 @@ class Peer {
   explicit Peer(UniqueFd socket);
 
   /// Both return whether the handshake succeeded.
-  bool connect_tls(const Identity* own = nullptr, const std::string& server_name = "");
+  bool connect_tls(const Identity* own = nullptr, const std::string& server_name = "",
+                   std::string_view alpn = "");
   bool accept_tls(const Identity& own);
   [[nodiscard]] std::string peer_subject() const;
 

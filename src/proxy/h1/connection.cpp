@@ -1,6 +1,7 @@
 #include "proxy/h1/connection.hpp"
 
 #include "proxy/h1/reply.hpp"
+#include "proxy/h2/connection.hpp"
 #include "proxy/parked.pb.h"
 #include "proxy/request/exchange.hpp"
 #include "proxy/request/websocket.hpp"
@@ -11,13 +12,10 @@ namespace {
 
 /// A new connection has this long to speak, even if the gateway is closing or crowded.
 constexpr Duration kFirstRequestSoon = 5s;
-/// Of a hold, as a wait for admission. More would have a request refused although there is room.
-constexpr Duration kMostCountedHold = 1s;
 constexpr Duration kLinger = 10s;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
 /// After so many in a row the connection is closed, which costs a client with a backlog only a handshake.
 constexpr int kMostIgnoredRefusals = 60;
-constexpr int kUsualPipeline = 4;
 
 }  // namespace
 
@@ -41,10 +39,20 @@ Connection::Connection(Context& context, std::shared_ptr<Service> service, const
     last_was_refused_ = inherited->http().was_refused();
     last_found_no_room_ = inherited->http().found_no_room();
     idle_since_ -= std::chrono::milliseconds(inherited->http().idle_ms());
+    if (inherited->has_http2()) {
+      is_established_ = true;
+      begin_http2(&inherited->http2());
+    }
   }
   client_.rank(service_->tls && !is_exempt_ && !is_established_ ? Poller::Rank::handshake
                                                                 : Poller::Rank::request);
   task_.start();
+}
+
+Connection::~Connection() = default;
+
+bool Connection::is_idle() const {
+  return http2_ ? !http2_->phase() : reply_ == nullptr;
 }
 
 void Connection::evict(bool must_hurry) {
@@ -79,9 +87,10 @@ void Connection::review(Instant now) {
   has_lapsed_ |= now >= certified_until_;
   seat_.review_at = cut_for_ ? Fiber::kNever : evicted_ || has_lapsed_ ? now : certified_until_;
   if (cut_for_ || (!evicted_ && !has_lapsed_)) return;
-  const std::optional<Phase> phase = exchange_ != nullptr ? std::optional(exchange_->phase())
-                                     : reply_ != nullptr  ? std::optional(Phase::streaming)
-                                                          : std::nullopt;
+  const std::optional<Phase> phase = http2_                 ? http2_->phase()
+                                     : exchange_ != nullptr ? std::optional(exchange_->phase())
+                                     : reply_ != nullptr    ? std::optional(Phase::streaming)
+                                                            : std::nullopt;
   if (leaving_since_ == Fiber::kNever || phase == Phase::waiting) leaving_since_ = now;
   const Duration taken = now - leaving_since_;
   if (evicted_ && taken >= (must_hurry_ ? kGrace : kClientPatience) && (phase || is_ending_))
@@ -99,6 +108,8 @@ void Connection::cut(Ending ending) {
 
 bool Connection::holds_drain() {
   if (!predates_drain_ && !context_.conditions.closing()) return false;
+  if (http2_ && http2_->holds_drain()) return true;
+  if (http2_ && !is_idle()) return false;
   if (exchange_ == nullptr) return owes_bytes_ = owes_bytes_ && !client_.is_acknowledged();
   return exchange_->holds_drain();
 }
@@ -108,10 +119,14 @@ ClientConnection::Rest Connection::rest() {
   if (exchange_ != nullptr) return exchange_->holds_drain() ? Rest::busy : Rest::endless;
   // One that is closing has only to deliver its last answer. The FIN counts as a byte.
   if (is_ending_) return client_.unacknowledged_bytes() > 1 ? Rest::busy : Rest::endless;
-  return Rest::at_rest;
+  return http2_ && !http2_->can_park() ? Rest::busy : Rest::at_rest;
 }
 
 bool Connection::park(parked::Connection& state, int& socket) {
+  if (http2_) {
+    http2_->park(*state.mutable_http2());
+    return client_.receive_all() && client_.park(*state.mutable_client());
+  }
   if (reply_ != nullptr && (has_lapsed_ || !reply_->websocket->park(state, socket))) return false;
   parked::Connection::Http& http = *state.mutable_http();
   http.set_is_established(is_established_);
@@ -143,7 +158,9 @@ Task<Ending> Connection::serve() {
     ending = co_await shake_hands();
     is_established_ = !ending;
     check_credentials();
+    if (!ending && client_.speaks_http2()) begin_http2(nullptr);
   }
+  if (http2_) co_return co_await serve_http2();
   while (!ending) {
     const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
     ending = co_await await_request();
@@ -153,6 +170,31 @@ Task<Ending> Connection::serve() {
     ending = co_await exchange(pipelined);
   }
   co_return *ending;
+}
+
+void Connection::begin_http2(const parked::Http2* inherited) {
+  http2_ = std::make_unique<H2Connection>(context_, service_, fiber_, client_, client_address_, is_exempt_,
+                                          inherited);
+}
+
+Task<Ending> Connection::serve_http2() {
+  for (bool is_sweep = false;;) {
+    check_credentials();
+    if (cut_for_) http2_->fail(*cut_for_);
+    if (banned_ || has_lapsed_) http2_->stop(banned_ ? Ending::banned : Ending::finished);
+    if (used_ && (evicted_ || context_.conditions.closing())) http2_->leave(Ending::idle);
+    if (is_sweep && is_idle() && Clock::now() >= idle_deadline()) {
+      const Ending ending = reason_to_leave(Clock::now()).value_or(Ending::idle);
+      ending == Ending::silent ? http2_->stop(ending) : http2_->leave(ending);
+    }
+    http2_->set_held(is_held_);
+    const std::optional<Ending> ending = http2_->advance(is_sweep);
+    used_ = owes_bytes_ = http2_->was_used();
+    idle_since_ = http2_->idle_since();
+    if (ending == Ending::flooding) co_await client_.await_delivery(kGrace);  // its GOAWAY says what has run
+    if (ending) co_return *ending;
+    is_sweep = !co_await fiber_.wait(http2_->is_idle() ? idle_deadline() : Instant());
+  }
 }
 
 Instant Connection::idle_deadline() const {
@@ -237,12 +279,9 @@ Task<std::optional<Ending>> Connection::await_request() {
 }
 
 bool Connection::is_eager(bool pipelined) {
-  constexpr Duration kNoPause = 20ms;
-  constexpr Duration kLongestRoundTrip = 700ms;  // beyond it, the kernel need not be asked
   pipelined_ = pipelined ? std::min(pipelined_ + 1, kUsualPipeline) : 0;
   if (pipelined || !used_) return pipelined_ == kUsualPipeline;
-  const Duration gap = Clock::now() - idle_since_;
-  return gap < kLongestRoundTrip && (gap < kNoPause || gap < client_.round_trip() + kNoPause);
+  return follows_at_once(client_, idle_since_);
 }
 
 Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
@@ -254,8 +293,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   refused_behind_ = waited_in_vain_ ? refused_behind_ + 1 : 0;
   const CertifiedClient* certified = client_.certified_client();
   H1Request request(context_, fiber_, client_, client_address_, lookahead_);
-  if (held_since_ != Fiber::kNever)
-    request.held_for = std::min(Clock::now() - std::exchange(held_since_, Fiber::kNever), kMostCountedHold);
+  if (held_since_ != Fiber::kNever) request.count_hold(std::exchange(held_since_, Fiber::kNever));
   H1Reply reply(context_, request, client_);
   Exchange exchange(context_, service_, fiber_, request, reply,
                     {client_address_, service_->endpoint_for(client_address_), client_.uses_tls(),

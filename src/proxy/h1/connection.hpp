@@ -1,5 +1,6 @@
 // One client's connection: the TLS handshake, one exchange after another, and an orderly end. The next
-// request is not read until the last has its answer, which is what keeps pipelined requests in order.
+// request is not read until the last has its answer, which is what keeps pipelined requests in order. If the
+// client has chosen HTTP/2, an H2Connection has the exchanges.
 #pragma once
 
 #include <vector>
@@ -12,6 +13,7 @@ namespace seawall::proxy {
 
 class Exchange;
 class H1Request;
+class H2Connection;
 class Reply;
 
 class Connection final : public ClientConnection {
@@ -21,10 +23,11 @@ class Connection final : public ClientConnection {
   Connection(Context& context, std::shared_ptr<Service> service, const IpAddress& client_address,
              bool is_exempt, std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended,
              const parked::Connection* inherited = nullptr, UniqueFd application = {});
+  ~Connection() override;
 
   void evict(bool must_hurry) override;
   void review(Instant now) override;
-  [[nodiscard]] bool is_idle() const override { return reply_ == nullptr; }
+  [[nodiscard]] bool is_idle() const override;
   [[nodiscard]] bool awaits_name() const override;
   [[nodiscard]] bool holds_drain() override;
   [[nodiscard]] Rest rest() override;
@@ -36,6 +39,8 @@ class Connection final : public ClientConnection {
   Task<> run_inherited_websocket(const parked::Connection& state, UniqueFd socket, std::vector<Seat*>& ended);
   Task<Ending> resume_websocket(const parked::Connection& state, UniqueFd socket);
   Task<Ending> serve();
+  void begin_http2(const parked::Http2* inherited);
+  Task<Ending> serve_http2();
   Task<std::optional<Ending>> start_tls_by_name();
   Task<std::optional<Ending>> shake_hands();
   Task<std::optional<Ending>> await_request();
@@ -78,6 +83,7 @@ class Connection final : public ClientConnection {
   Reply* reply_ = nullptr;  // an inherited WebSocket has one too
   Stream client_;
   std::unique_ptr<Lookahead> lookahead_;
+  std::unique_ptr<H2Connection> http2_;
   Task<> task_;
 };
 

@@ -29,10 +29,14 @@ class H2Session {
     virtual void on_begin_fields(std::int32_t /*stream*/) {}
     /// nghttp2 has checked both. Pseudo-headers come first.
     virtual void on_field(std::int32_t stream, std::string_view name, std::string_view value) = 0;
+    /// Asked after each field. False ends the session, since a few bytes can stand for megabytes of them.
+    [[nodiscard]] virtual bool wants_fields() const { return true; }
     virtual void on_data(std::int32_t stream, std::string_view bytes) = 0;
     /// A whole and valid frame, after its fields or data.
     virtual void on_frame(const nghttp2_frame& frame) = 0;
     virtual void on_frame_sent(const nghttp2_frame& /*frame*/) {}
+    /// One that was submitted cannot be sent.
+    virtual void on_frame_lost(const nghttp2_frame& /*frame*/) {}
     virtual void on_close(std::int32_t stream, std::uint32_t error) = 0;
     /// For a stream that was submitted with body(). As nghttp2_data_source_read_callback: returns how many
     /// bytes it wrote, or NGHTTP2_ERR_DEFERRED.

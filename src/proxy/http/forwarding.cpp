@@ -68,7 +68,9 @@ void begin_next_hop(Head& request) {
     request.fields.push_back({"TE", "trailers"});
     request.fields.push_back({"Connection", "TE"});
   }
-  request.fields.push_back({"Via", request.version >= 11 ? "1.1 seawall" : "1.0 seawall"});
+  request.fields.push_back({"Via", request.version == 20   ? "2 seawall"
+                                   : request.version >= 11 ? "1.1 seawall"
+                                                           : "1.0 seawall"});
 }
 
 bool asks_for_websocket(const Head& request) {

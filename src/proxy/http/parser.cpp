@@ -10,23 +10,6 @@ namespace {
 
 namespace beast = boost::beast;
 
-/// Some servers merge trailers into the head, so these would overrule what was checked there.
-bool may_be_trailer(std::string_view name) {
-  static constexpr std::array<std::string_view, 12> kHeadOnly = {"Connection",
-                                                                 "Content-Encoding",
-                                                                 "Content-Length",
-                                                                 "Content-Type",
-                                                                 "Expect",
-                                                                 "Host",
-                                                                 "Keep-Alive",
-                                                                 "Proxy-Connection",
-                                                                 "TE",
-                                                                 "Trailer",
-                                                                 "Transfer-Encoding",
-                                                                 "Upgrade"};
-  return std::ranges::none_of(kHeadOnly, [&](std::string_view one) { return same_ignoring_case(one, name); });
-}
-
 /// An application's head may have what RFC 9112 lets a recipient put up with: bare line feeds, folded lines,
 /// no space after the status, a repeated length, or a length beside chunks. To refuse it would lose the
 /// answer to a request that has run, and the client gets a head that is written anew.
@@ -84,6 +67,22 @@ bool has_bare_line_feed(std::string_view bytes) {
 }
 
 }  // namespace
+
+bool may_be_trailer(std::string_view name) {
+  static constexpr std::array<std::string_view, 12> kHeadOnly = {"Connection",
+                                                                 "Content-Encoding",
+                                                                 "Content-Length",
+                                                                 "Content-Type",
+                                                                 "Expect",
+                                                                 "Host",
+                                                                 "Keep-Alive",
+                                                                 "Proxy-Connection",
+                                                                 "TE",
+                                                                 "Trailer",
+                                                                 "Transfer-Encoding",
+                                                                 "Upgrade"};
+  return std::ranges::none_of(kHeadOnly, [&](std::string_view one) { return same_ignoring_case(one, name); });
+}
 
 class Parser::Core {
  public:

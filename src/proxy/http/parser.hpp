@@ -13,6 +13,9 @@ namespace seawall::proxy {
 constexpr size_t kMaxHeadBytes = size_t{32} << 10;
 constexpr size_t kMaxFields = 200;
 
+/// Some servers merge trailers into the head, so some would overrule what was checked there.
+bool may_be_trailer(std::string_view name);
+
 class Parser {
  public:
   enum class State : std::uint8_t { in_head, in_body, done, malformed, head_too_large, unknown_coding };

@@ -141,6 +141,10 @@ const CertifiedClient* Stream::certified_client() const {
   return tls_ ? tls_->client() : nullptr;
 }
 
+bool Stream::speaks_http2() const {
+  return tls_ && tls_->speaks_http2();
+}
+
 bool Stream::is_worn() const {
   return tls_ && tls_->is_worn();
 }

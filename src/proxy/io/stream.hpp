@@ -103,6 +103,8 @@ class Stream {
   [[nodiscard]] std::string_view server_name() const;
   /// The Ja4 of a client's hello. Empty without TLS.
   [[nodiscard]] std::string_view fingerprint() const;
+  /// Whether its handshake in this process has chosen that.
+  [[nodiscard]] bool speaks_http2() const;
   /// Whether its TLS keys have been used so much that it should end when it can.
   [[nodiscard]] bool is_worn() const;
 

@@ -43,7 +43,9 @@ constexpr auto kVaryingFields = names(
     "uber-trace-id", "newrelic", "elastic-apm-traceparent", "X-Stripe-Client-Telemetry",
     // Retry counts
     "X-Attempt", "Retry-Count", "X-Retry-Count", "Retry-Attempt", "X-Retry-Attempt",
-    "X-Stainless-Retry-Count", "amz-sdk-request", "X-Envoy-Attempt-Count");
+    "X-Stainless-Retry-Count", "amz-sdk-request", "X-Envoy-Attempt-Count",
+    // gRPC's deadline, retry count and tracing
+    "grpc-timeout", "grpc-previous-rpc-attempts", "grpc-trace-bin", "grpc-tags-bin");
 constexpr auto kVaryingPrefixes = names("X-B3-", "X-Datadog-");
 /// Each doubles the digests of a request that has it.
 constexpr size_t kMostNewlyVarying = 4;

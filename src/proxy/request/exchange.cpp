@@ -4,6 +4,7 @@
 
 #include "ledger/request.hpp"
 #include "proxy/http/forwarding.hpp"
+#include "proxy/http/grpc.hpp"
 #include "proxy/keys/redirect.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/worker/detour.hpp"
@@ -93,7 +94,12 @@ Task<Next> Exchange::serve() {
   is_counted_ = !is_guest();
   if (auto answer = is_guest() ? std::nullopt : count_hop(request_.head())) {
     outcome_ = "last_hop";
+    pass_turn();
     co_return co_await reply_.send_whole(std::move(*answer));
+  }
+  if (history_.turn != nullptr && !is_guest()) {
+    co_await await_turn();
+    if (request_.is_abandoned()) co_return Ending::broken;
   }
   // Were each of a pipeline to wait its own turn for a refusal, the last would time out.
   waited_in_vain_ = history_.waited_behind;
@@ -145,7 +151,21 @@ Task<std::optional<Trouble>> Exchange::read_request() {
     request_.head().fields.push_back({std::string(kRequestIdField), std::string(reply_.request_id.text())});
   }
   if (const auto trouble = check_host()) co_return trouble;
-  co_return co_await request_.read_start_of_body();
+  // A key stands for the whole request, so a call that has one is not sent in parts.
+  co_return co_await request_.read_start_of_body(service_->application_http2 && is_grpc(request_.head()) &&
+                                                 !service_->keys.has_key(request_.head()));
+}
+
+Task<> Exchange::await_turn() {
+  const std::string_view key = request_.is_long() ? "" : service_->keys.key_of(request_.head());
+  return history_.turn->await(history_, key, [this] {
+    ticket_ = context_.admitter.claim_early(
+        service_->name, service_->keys.describe(request_.head(), sender_, request_.start_digest()));
+  });
+}
+
+void Exchange::pass_turn() {
+  if (history_.turn != nullptr && !is_in_doubt_) history_.turn->pass();
 }
 
 // While nodes differ in their description, a guest's home may give its Host to another service.
@@ -185,7 +205,7 @@ void Exchange::ask(Duration waited, bool found_no_application) {
               .head = &request_.head(),
               .body_bytes = request_.start_of_body().size(),
               .credential = service_->keys.credential_of(request_.head(), sender_),
-              .fingerprint = request_.stream().fingerprint()};
+              .fingerprint = request_.connection().fingerprint()};
   keyed_ = service_->keys.has_key(request_.head());
   if (keyed_) {
     query.keyed = service_->keys.describe(request_.head(), sender_, request_.start_digest());
@@ -196,6 +216,7 @@ void Exchange::ask(Duration waited, bool found_no_application) {
 }
 
 Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
+  pass_turn();
   if (const auto trouble =
           co_await replay(context_, service_->hider, sender_, fiber_, request_, reply_, stored_bytes))
     co_return co_await refuse(*trouble);
@@ -206,13 +227,13 @@ Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
 Task<Next> Exchange::forward() {
   // Each holds a connection to the application for as long as it likes, and requests need those too.
   const bool is_websocket = asks_for_websocket(request_.head());
+  const bool lasts = is_websocket || request_.is_stream();
   const IpAddress source = source_of(sender_.address);
-  const size_t of_source = is_websocket ? ++context_.websockets[source] : 0;
+  const size_t of_source = lasts ? ++context_.websockets[source] : 0;
   const absl::Cleanup uncount = [&] {
-    if (is_websocket && --context_.websockets[source] == 0) context_.websockets.erase(source);
+    if (lasts && --context_.websockets[source] == 0) context_.websockets.erase(source);
   };
-  if (is_websocket &&
-      (of_source > kFewWebSockets ? service_->pool.is_half_used() : service_->pool.is_mostly_used()))
+  if (lasts && (of_source > kFewWebSockets ? service_->pool.is_half_used() : service_->pool.is_mostly_used()))
     co_return co_await refuse({Refusal::gateway_busy});
   std::optional<Pool::Lease> lease;
   const Duration spent_at_home = is_guest() ? history_.passage->spent_ms() * 1ms : 0ms;
@@ -220,6 +241,7 @@ Task<Next> Exchange::forward() {
   if (!lease) co_return co_await ask_again(true);
   if (request_.is_abandoned()) co_return Ending::broken;
   ticket_->mark_sent(lease->application());
+  if (request_.is_long()) pass_turn();  // it takes its place by its head
   application_ = lease->application();
   if (context_.access_log.is_on()) sent_ = Clock::now();
   std::optional<Trouble> trouble;
@@ -282,7 +304,8 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   bool host_was_heard = true;
   {
     Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
-    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this));
+    if (request_.is_long()) pass_turn();
+    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), [this] { pass_turn(); });
     host_was_heard = detour.host_was_heard();
   }
   if (!trouble) co_return reply_.next();
@@ -305,7 +328,18 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   co_return co_await refuse_after_wait(*trouble);
 }
 
+void Exchange::on_delivered(Instant arrived) {
+  ticket_->report_delivered(arrived);
+  pass_turn();
+}
+
+void Exchange::on_continue() {
+  ticket_->report_continued();
+  pass_turn();
+}
+
 bool Exchange::on_head(const Head& head, bool ends_at_once) {
+  pass_turn();
   outcome_ = "answered";
   status_ = head.status;
   if (keyed_ && service_->keys.declines(head)) {
@@ -338,11 +372,6 @@ void Exchange::on_answer(const Answer* copy) {
   ticket_->report_answered(status_, std::nullopt);
 }
 
-bool Exchange::was_refused_for_room() const {
-  return refusal_ == Refusal::over_cap || refusal_ == Refusal::slow_down ||
-         refusal_ == Refusal::gateway_busy || refusal_ == Refusal::no_application;
-}
-
 Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
   const bool for_shortage =
       trouble.refusal == Refusal::over_cap || trouble.refusal == Refusal::ledger_unavailable;
@@ -356,6 +385,7 @@ Task<Next> Exchange::refuse(Trouble trouble) {
   if (is_in_doubt_) trouble.refusal = Refusal::outcome_unknown;
   refusal_ = trouble.refusal;
   outcome_ = to_string(*trouble.refusal);
+  if (history_.turn != nullptr) history_.turn->on_refused(*refusal_, waited_in_vain_.has_value());
   if (!is_guest()) ++context_.counters.refusals(*trouble.refusal);
   co_return co_await reply_.refuse(*trouble.refusal, trouble.ending);
 }

@@ -3,25 +3,13 @@
 #pragma once
 
 #include "proxy/http/request.hpp"
+#include "proxy/request/history.hpp"
 #include "proxy/request/relay.hpp"
 
 namespace seawall::proxy {
 
 class Exchange final : Relay::Policy {
  public:
-  /// What the connection's past says about this request.
-  struct History {
-    bool is_first = false;
-    bool eager = false;  ///< It came the moment that the client had the last answer.
-    /// It has already waited, behind a request that waited in vain and got this.
-    std::optional<Refusal> waited_behind;
-    bool follows_refusal = false;
-    bool owes_move = false;
-    bool follows_shortage = false;  ///< That refusal was for lack of room, and told its client to wait.
-    /// For a guest, which its home has prepared and will answer if it is refused.
-    const detour::wire::Passage* passage = nullptr;
-  };
-
   enum class Phase : std::uint8_t {
     reading,
     waiting,    ///< For the verdict or the application, with the request whole.
@@ -44,8 +32,10 @@ class Exchange final : Relay::Policy {
     return phase() != Phase::streaming || !reply_.is_endless() || waits_for_reader();
   }
   [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
-  /// As against an answer that says what is wrong with the request or its key.
-  [[nodiscard]] bool was_refused_for_room() const;
+  [[nodiscard]] bool was_refused_for_room() const { return refusal_ && is_for_room(*refusal_); }
+  [[nodiscard]] bool is_keyed() const { return keyed_; }
+  /// Whether the silent host of a detour may yet run it, whatever its client has been told.
+  [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
   /// Whether a refusal would have closed the connection, but for the requests behind it.
   [[nodiscard]] bool owes_move() const { return refusal_ && reply_.moves_on(); }
   /// The 503, if this request had to wait for it.
@@ -59,6 +49,8 @@ class Exchange final : Relay::Policy {
   void log(Next next);
   Task<std::optional<Trouble>> read_request();
   std::optional<Trouble> check_host();
+  Task<> await_turn();
+  void pass_turn();
   Task<std::optional<Trouble>> await_acknowledgement();
   void ask(Duration waited = {}, bool found_no_application = false);
   Task<Next> obey_verdict();
@@ -73,8 +65,8 @@ class Exchange final : Relay::Policy {
     if (ticket_) ticket_->report_uploaded();
   }
   void on_silence(const std::optional<Endpoint>& own_end) override { ticket_->report_silence(own_end); }
-  void on_delivered(Instant arrived) override { ticket_->report_delivered(arrived); }
-  void on_continue() override { ticket_->report_continued(); }
+  void on_delivered(Instant arrived) override;
+  void on_continue() override;
   bool on_head(const Head& head, bool ends_at_once) override;
   [[nodiscard]] bool withholds(const Head& head) const override;
   void on_answer(const Answer* copy) override;

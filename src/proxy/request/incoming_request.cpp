@@ -5,6 +5,9 @@
 
 namespace seawall::proxy {
 
+/// For the end of a call with one message, which may come in a packet of its own.
+constexpr Duration kWaitForEnd = 20ms;
+
 std::optional<Trouble> IncomingRequest::take_input() {
   const size_t hashed = tail().size();
   const std::optional<Trouble> trouble = decode();
@@ -22,7 +25,8 @@ std::optional<Trouble> IncomingRequest::after_read(Io result, size_t bytes) {
   if (result == Io::blocked) return Trouble{Refusal::too_slow, Ending::stalled};
   if (result == Io::closed) return Trouble{Refusal::malformed, Ending::client_closed};
   if (result == Io::failed) return Trouble{std::nullopt, Ending::broken};
-  if (!arrival_.on_read(Clock::now(), bytes)) return Trouble{Refusal::too_slow, Ending::trickling};
+  if (!arrival_.on_read(Clock::now(), bytes) && !is_stream_)
+    return Trouble{Refusal::too_slow, Ending::trickling};
   return take_input();
 }
 
@@ -35,20 +39,26 @@ Task<std::optional<Trouble>> IncomingRequest::read_more(Instant give_up) {
   co_return after_read(result, bytes);
 }
 
-Task<std::optional<Trouble>> IncomingRequest::read_start_of_body() {
+Task<std::optional<Trouble>> IncomingRequest::read_start_of_body(bool may_be_stream) {
   route_ = route_of(head());
-  if (!sockets_.admit(stream(), source_of(address_), route_)) co_return Trouble{Refusal::gateway_busy};
+  if (!context_.sockets.admit(stream(), source_of(address_), route_))
+    co_return Trouble{Refusal::gateway_busy};
   if (!is_whole() && !co_await invite_body()) co_return Trouble{std::nullopt, Ending::broken};
+  const Instant give_up = may_be_stream && !is_whole() ? Clock::now() + kWaitForEnd : Fiber::kNever;
+  const Alarm alarm(context_.alarms, fiber_, give_up);
   while (!is_whole() && tail().size() <= kHeldBodyBytes) {
     if (!held_.grow_to(tail().size())) co_return Trouble{Refusal::gateway_busy};
-    if (const auto trouble = co_await read_more()) co_return trouble;
+    const std::optional<Trouble> trouble = co_await read_more(give_up);
+    if (trouble && may_be_stream && trouble->ending == Ending::stalled) break;
+    if (trouble) co_return trouble;
   }
+  is_stream_ = may_be_stream && !is_whole();
   start_of_body_ = std::exchange(tail(), {});
   if (start_of_body_.size() > kHeldBodyBytes) {
     tail() = start_of_body_.substr(kHeldBodyBytes);
     start_of_body_.resize(kHeldBodyBytes);
-    tail_hasher_.emplace().add(tail());
   }
+  if (is_stream_ || !tail().empty()) tail_hasher_.emplace().add(tail());
   co_return std::nullopt;
 }
 

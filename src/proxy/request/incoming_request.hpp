@@ -25,8 +25,9 @@ struct Trouble {
 class IncomingRequest {
  public:
   virtual Task<std::optional<Trouble>> read_head() = 0;
-  /// Reads until the body is whole, or longer than kHeldBodyBytes.
-  Task<std::optional<Trouble>> read_start_of_body();
+  /// Reads until the body is whole, or longer than kHeldBodyBytes. With `may_be_stream`, one that has not
+  /// ended within a moment is taken for a stream of messages, and counts as long.
+  Task<std::optional<Trouble>> read_start_of_body(bool may_be_stream = false);
   /// Parses more of a long body into tail(), if any has arrived. `blocked` says that none has.
   std::optional<Trouble> read_tail(bool& blocked);
   /// Reads the rest of a long body for its digest alone.
@@ -35,12 +36,16 @@ class IncomingRequest {
   void hash_tail_up_to(std::uint64_t bytes);
   /// Time that the gateway or the application took is not the client's fault.
   void restart_clock() { arrival_ = Arrival(Clock::now()); }
-  [[nodiscard]] Instant deadline() const { return arrival_.deadline(); }
+  [[nodiscard]] Instant deadline() const {
+    return is_stream_ ? Clock::now() + context_.idle_timeout : arrival_.deadline();
+  }
 
   [[nodiscard]] Instant began() const { return began_; }
   [[nodiscard]] const IpAddress& address() const { return address_; }
-  /// The connection that it comes on.
+  /// What carries its body and its answer.
   virtual Stream& stream() = 0;
+  /// The connection that it comes on, which HTTP/2 divides into many streams.
+  virtual Stream& connection() { return stream(); }
 
   virtual Head& head() = 0;
   /// `chunked` stands for any body whose length was not stated.
@@ -52,6 +57,8 @@ class IncomingRequest {
   virtual std::vector<Field>& trailers() = 0;
   [[nodiscard]] virtual bool is_whole() const = 0;
   [[nodiscard]] bool is_long() const { return tail_hasher_.has_value(); }
+  /// Its client may pause as it likes, and may wait for a part of the answer before it goes on.
+  [[nodiscard]] bool is_stream() const { return is_stream_; }
 
   /// The two digests depend on the body and trailers alone, not on framing or on how they were cut into
   /// reads.
@@ -72,11 +79,13 @@ class IncomingRequest {
   /// read.
   virtual std::unique_ptr<Ticket> take_early_ticket() { return nullptr; }
 
+  /// Only a part counts. More would have the request refused although there is room.
+  void count_hold(Instant since) { held_for = std::min<Duration>(Clock::now() - since, 1s); }
   Duration held_for{};  ///< By a hand-over. It counts as a wait for admission.
 
  protected:
   IncomingRequest(Context& context, Fiber& fiber, const IpAddress& address)
-      : sockets_(context.sockets), fiber_(fiber), address_(address), held_(context, address) {}
+      : context_(context), fiber_(fiber), address_(address), held_(context, address) {}
   ~IncomingRequest() = default;
 
   /// Tells a client that waits for it to send the body. False if it is gone.
@@ -94,7 +103,7 @@ class IncomingRequest {
  private:
   std::optional<Trouble> after_read(Io result, size_t bytes);
 
-  SocketMemory& sockets_;
+  Context& context_;
   Fiber& fiber_;
   IpAddress address_;
   Instant began_ = Clock::now();
@@ -104,6 +113,7 @@ class IncomingRequest {
   std::string start_of_body_;
   std::optional<TailHasher> tail_hasher_;
   std::string trailers_digest_;  // empty if there are none
+  bool is_stream_ = false;
 };
 
 }  // namespace seawall::proxy

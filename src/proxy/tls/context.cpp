@@ -189,9 +189,11 @@ void show_certificates(SSL_CTX* context, std::string_view certificates, std::str
   }
 }
 
+template <bool OffersHttp2>
 int choose_protocol(SSL*, const unsigned char** chosen, unsigned char* chosen_size,
                     const unsigned char* offered, unsigned offered_size, void*) {
-  constexpr std::string_view kSpoken = "\x08http/1.1\x08http/1.0";
+  constexpr std::string_view kSpoken =
+      OffersHttp2 ? "\x02h2\x08http/1.1\x08http/1.0" : "\x08http/1.1\x08http/1.0";
   const int result = SSL_select_next_proto(const_cast<unsigned char**>(chosen), chosen_size,
                                            as_bytes(kSpoken).data(), kSpoken.size(), offered, offered_size);
   return result == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
@@ -236,7 +238,7 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
   // AES-128 comes with SHA-256, which processors speed up. A client that has no AES of its own keeps
   // ChaCha20.
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA);
-  SSL_CTX_set_alpn_select_cb(context, choose_protocol, nullptr);
+  SSL_CTX_set_alpn_select_cb(context, choose_protocol<false>, nullptr);
   SSL_CTX_set_num_tickets(context, 1);
   SSL_CTX_set_timeout(context, kTicketLifetime / 1s);
   constexpr std::string_view kSessionScope = "seawall";
@@ -273,6 +275,10 @@ TlsSession TlsContext::new_session() const {
   if (!IpAddress::parse(*application_name_))
     SSL_set_tlsext_host_name(session.get(), application_name_->c_str());
   return session;
+}
+
+void TlsContext::offer_http2() {
+  SSL_CTX_set_alpn_select_cb(context_.get(), choose_protocol<true>, nullptr);
 }
 
 void TlsContext::accept_tickets(std::vector<std::string> keys) {

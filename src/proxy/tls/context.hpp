@@ -50,6 +50,8 @@ class TlsContext {
   static TlsContext for_application(const std::string& name, std::string_view ca);
 
   [[nodiscard]] TlsSession new_session() const;
+  /// Prefers it from now on, with clients that offer it.
+  void offer_http2();
   /// Also resumes sessions whose tickets were sealed with these keys, in place of those of the last call.
   void accept_tickets(std::vector<std::string> keys);
   /// Until when a client would still be let in, which an earlier context may have done: until the first

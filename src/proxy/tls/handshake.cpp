@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
+#include "base/bytes.hpp"
 #include "proxy/tls/hello_reader.hpp"
 #include "proxy/tls/resumption.hpp"
 
@@ -133,6 +134,13 @@ bool Handshake::settle() {
   SSL_get_client_random(ssl, &secrets_.randoms[SSL3_RANDOM_SIZE], SSL3_RANDOM_SIZE);
   return SSL_SESSION_get_master_key(session, secrets_.master.data(), secrets_.master.size()) ==
          secrets_.master.size();
+}
+
+bool Handshake::has_chosen_http2() const {
+  const unsigned char* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(session_.get(), &name, &size);
+  return as_text({name, size}) == "h2";
 }
 
 std::unique_ptr<CertifiedClient> Handshake::client() const {

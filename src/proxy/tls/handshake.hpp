@@ -33,6 +33,7 @@ class Handshake {
   /// Empty if the client named none.
   [[nodiscard]] const std::string& server_name() const { return server_name_; }
   [[nodiscard]] const Ja4& fingerprint() const { return fingerprint_; }
+  [[nodiscard]] bool has_chosen_http2() const;
 
  private:
   static const BIO_METHOD* bio_method();

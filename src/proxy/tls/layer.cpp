@@ -38,6 +38,7 @@ Io TlsLayer::shake_hands(std::string& data) {
       client_ = handshake_->client();
       server_name_ = handshake_->server_name();
       fingerprint_ = std::string(handshake_->fingerprint().text());
+      speaks_http2_ = handshake_->has_chosen_http2();
       open_records(bytes, data);
       if (!records_->terms().is_server || !records_->terms().is_tls13) break;
       // All that is unsent is a session ticket, which goes with the first answer. Sent sooner and never

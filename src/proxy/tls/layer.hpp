@@ -30,6 +30,7 @@ class TlsLayer {
   [[nodiscard]] const CertifiedClient* client() const { return client_.get(); }
   [[nodiscard]] const std::string& server_name() const { return server_name_.get(); }
   [[nodiscard]] std::string_view fingerprint() const { return fingerprint_.get(); }
+  [[nodiscard]] bool speaks_http2() const { return speaks_http2_; }
   [[nodiscard]] bool has_closing_alert() const {
     return records_ && records_->reading() == Records::Reading::closed;
   }
@@ -66,6 +67,7 @@ class TlsLayer {
   Leftover partial_record_;  // at first, what had been received already
   Leftover unsent_;
   size_t unsent_data_ = 0;  // how much of what send() will be offered again is already sealed
+  bool speaks_http2_ = false;
 };
 
 }  // namespace seawall::proxy

@@ -17,8 +17,10 @@ std::vector<Endpoint> endpoints_of(const wire::Service& service) {
 
 std::optional<TlsContext> client_tls(const wire::Service& service) {
   if (service.ticket_key().empty()) return std::nullopt;
-  return TlsContext::for_clients(service.certificate(), service.key(), service.client_ca(),
-                                 service.ticket_key());
+  TlsContext tls = TlsContext::for_clients(service.certificate(), service.key(), service.client_ca(),
+                                           service.ticket_key());
+  if (service.http2()) tls.offer_http2();
+  return tls;
 }
 
 std::optional<TlsContext> application_tls(const wire::Service& service) {

@@ -7,9 +7,11 @@
 
 #include "base/random.hpp"
 #include "detour/pipes.hpp"
+#include "proxy/h2/budget.hpp"
 #include "proxy/hiding/far_ranges.hpp"
 #include "proxy/hiding/hider.hpp"
 #include "proxy/io/alarm.hpp"
+#include "proxy/io/wakeups.hpp"
 #include "proxy/keys/policy.hpp"
 #include "proxy/outcomes.hpp"
 #include "proxy/request/access_log.hpp"
@@ -61,6 +63,7 @@ struct Context {
   Admitter& admitter;
   Poller poller{};
   Alarms alarms;
+  Wakeups wakeups;
   Abandoned abandoned;
   SpentPorts spent_ports;
   detour::Pipes pipes{secret_number()};
@@ -72,8 +75,9 @@ struct Context {
   Usage usage;
   BodyMemory bodies;
   SocketMemory sockets{usage};
-  absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source.
+  absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source, with gRPC's streams.
   FarRanges far_ranges{usage};
+  SourceBudgets frame_budgets;
 };
 
 }  // namespace seawall::proxy

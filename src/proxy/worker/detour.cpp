@@ -38,8 +38,9 @@ Detour::Detour(Context& context, const Service& service, Fiber& fiber, const Ver
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
 }
 
-Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withholds) {
-  if (const auto trouble = co_await read_final_head()) co_return trouble;
+Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withholds,
+                                         std::function<void()> on_read) {
+  if (const auto trouble = co_await read_final_head(on_read)) co_return trouble;
   Parser& parser = call_.answer();
   if (withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
   const int status = parser.head().status;
@@ -62,7 +63,7 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
   co_return std::nullopt;
 }
 
-Task<std::optional<Trouble>> Detour::read_final_head() {
+Task<std::optional<Trouble>> Detour::read_final_head(const std::function<void()>& on_read) {
   while (true) {
     std::optional<Trouble> trouble = co_await call_.read_head();
     if (trouble && trouble->refusal == Refusal::outcome_unknown) {
@@ -72,6 +73,7 @@ Task<std::optional<Trouble>> Detour::read_final_head() {
     }
     if (trouble) co_return trouble;
     const Head& head = call_.answer().head();
+    if (head.status >= 200 || head.status <= 101) on_read();
     if (head.status >= 200 || head.status == 101) co_return std::nullopt;
     if (head.status != 100) co_await reply_.send_interim(head);
   }

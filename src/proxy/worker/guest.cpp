@@ -4,6 +4,28 @@
 #include "proxy/request/exchange.hpp"
 
 namespace seawall::proxy {
+namespace {
+
+/// Tells the home that the request is confirmed, so that it can send its client's next one.
+class TurnAtHome final : public Turn {
+ public:
+  TurnAtHome(Stream& home, const Reply& reply) : home_(home), reply_(reply) {}
+
+  Task<> await(History&, std::string_view, std::function<void()>) override { co_return; }
+  void pass() override {
+    std::string_view proof = "HTTP/1.1 100 Continue\r\n\r\n";
+    // An empty pipe takes all of it.
+    if (!std::exchange(has_passed_, true) && reply_.sent_bytes() == 0) home_.try_send(proof);
+  }
+  void on_refused(Refusal, bool) override {}
+
+ private:
+  Stream& home_;
+  const Reply& reply_;
+  bool has_passed_ = false;
+};
+
+}  // namespace
 
 Guest::Guest(Context& context, std::shared_ptr<Service> service, std::unique_ptr<detour::Pipe> pipe,
              const detour::wire::Opening& opening, std::vector<const Guest*>& ended)
@@ -36,8 +58,9 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
   std::unique_ptr<Lookahead> no_lookahead;
   H1Request request(context, fiber_, home_, sender.address, no_lookahead);
   H1Reply reply(context, request, home_);
+  TurnAtHome turn(home_, reply);
   Exchange exchange(context, service, fiber_, request, reply, std::move(sender),
-                    {.passage = &opening.passage()});
+                    {.passage = &opening.passage(), .turn = service->offers_http2 ? &turn : nullptr});
   exchange_ = &exchange;
   const Next next = co_await exchange.run();
   exchange_ = nullptr;

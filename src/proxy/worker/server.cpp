@@ -71,9 +71,10 @@ void Server::take_turn() {
   review_connections();
   wake_some_connections();
   wake_decided();
+  context_.wakeups.run();
   finish_turn();
   if (context_.poller.has_queue() || !context_.admitter.decided.queue.empty() || !unreviewed_.empty() ||
-      unwoken_ > 0)
+      unwoken_ > 0 || !context_.wakeups.empty())
     request_turn();
 }
 
@@ -300,6 +301,7 @@ void Server::sweep(Instant now) {
   newly_evicted_.clear();
   context_.abandoned.sweep();
   context_.sockets.measure();
+  context_.frame_budgets.sweep(now);
   bool is_busy = connections() > 0 || !guests_.empty() || !context_.abandoned.empty();
   for (const auto& [name, service] : services_) {
     service->pool.close_stale(now);

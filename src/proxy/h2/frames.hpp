@@ -1,0 +1,23 @@
+// Finds where a client's frames end, so that nghttp2 is only ever given whole ones. It interprets nothing.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+namespace seawall::proxy {
+
+constexpr size_t kFrameHeaderBytes = 9;
+
+/// One frame, or HEADERS with its CONTINUATIONs.
+struct FrameRun {
+  std::string_view bytes;  ///< Empty until all of it has arrived.
+  std::uint8_t type = 0;
+  std::int32_t stream = 0;
+  int frames = 0;
+};
+
+/// The first in `input`. Nothing if it is longer, or in more pieces, than any head that could be accepted.
+std::optional<FrameRun> first_frames(std::string_view input);
+
+}  // namespace seawall::proxy
