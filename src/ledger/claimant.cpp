@@ -21,7 +21,8 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
               .send = [this](NodeId to,
                              std::string_view batch) { courier_.send({to, mesh::kVoterLane}, batch); },
               .on_attempt = [this](const Attempt& attempt) { unsent_.add(attempt); },
-              .reaches_most_seats = [this] { return reaches_most_seats(); }},
+              .reaches_most_seats = [this] { return reaches_most_seats(); },
+              .may_send = [this](NodeId voter) { return may_send(voter); }},
              owners),
       inquiries_(run_, courier_, live_owners_, owner_),
       flush_(loop, flush_period(owners * config.gateways().size()), [this] {
@@ -45,11 +46,25 @@ bool Claimant::reaches_most_seats() const {
   return seats_.count() == 0 || seats_.place(0, is_reachable).size() >= seats_.majority();
 }
 
+void Claimant::survey_slack() {
+  slack_.survey(owner_.layout(), [this](NodeId voter) {
+    const mesh::Peer* peer = mesh_.find_lane({voter, mesh::kVoterLane});
+    return peer != nullptr && peer->reachable ? std::optional(peer->round_trip) : std::nullopt;
+  });
+}
+
+bool Claimant::may_send(NodeId voter) {
+  const std::optional<Instant> later = slack_.take_turn(voter, Clock::now());
+  if (later) held_batches_.set_no_later_than(*later);
+  return !later;
+}
+
 void Claimant::follow(const Roster& roster) {
   if (!courier_.follow(roster)) return;
   seats_ = Seats(roster);
   editions_.follow(roster.key_record());
   owner_.set_layout(Layout(roster));
+  survey_slack();
   if (owner_.layout().all_voters().empty()) return;
   for (const Attempt& orphan : unsent_.take_orphans()) owner_.settle({orphan}, State::released);
   flush_.request();
@@ -62,6 +77,7 @@ void Claimant::receive(const mesh::Peer& from, const Envelope& envelope) {
 }
 
 void Claimant::tick(Instant now) {
+  survey_slack();
   owner_.tick(now);
   inquiries_.tick(now);
   if (!is_idle()) flush_.request();

@@ -9,6 +9,7 @@
 #include "ledger/inquiries.hpp"
 #include "ledger/key_editions.hpp"
 #include "ledger/roster.hpp"
+#include "ledger/slack.hpp"
 #include "ledger/unsent.hpp"
 #include "ledger/verdict.hpp"
 
@@ -88,6 +89,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void seek_evidence(const KeyedRequest& request);
   [[nodiscard]] bool reaches_most_seats() const;
+  void survey_slack();
+  bool may_send(NodeId voter);
 
   Loop& loop_;
   const mesh::Mesh& mesh_;
@@ -104,6 +107,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Owner owner_;
   Inquiries inquiries_;
   Batcher flush_;
+  Slack slack_;
+  Timer held_batches_{loop_, [this](Instant) { owner_.flush(); }};
 
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   Duration claim_time_{};

@@ -28,6 +28,7 @@ class Outbox {
   /// The updates that the voter has yet to store.
   [[nodiscard]] std::string unstored() const;
 
+  [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
   [[nodiscard]] bool empty() const { return queue_.empty() && unconfirmed_.empty(); }
   /// Sent or not.
   [[nodiscard]] size_t unconfirmed_bytes() const { return unconfirmed_bytes_ + queued_bytes_; }

@@ -368,9 +368,11 @@ void Owner::tick(Instant now) {
 
 void Owner::flush() {
   unflushed_claims_ = 0;
-  for (auto& [voter, outbox] : outboxes_)
+  for (auto& [voter, outbox] : outboxes_) {
+    if (!outbox.has_queue() || !links_.may_send(voter)) continue;
     outbox.flush(run_, max_unconfirmed_bytes_ / 2,
                  [&](std::string_view message) { links_.send(voter, message); });
+  }
 }
 
 bool Owner::has_unstored_updates() const {

@@ -21,7 +21,7 @@ namespace seawall::ledger {
 
 constexpr Duration kOwnerTick = 100ms;
 /// Under load, all of this long goes to each voter as one batch, unless that fills sooner.
-constexpr Duration kOwnerFlush = 1ms;
+constexpr Duration kOwnerFlush = 500us;
 /// With many owners in the mesh it is longer, so that a voter gets at most about 25,000 batches a second.
 /// Each costs it as much as three claims, and it cannot keep up with 100,000 (journal/ledger-under-load.md).
 constexpr Duration flush_period(size_t owners_in_mesh) {
@@ -63,6 +63,8 @@ class Owner {
     std::function<void(const Attempt&)> on_attempt = [](const Attempt&) {};
     /// Whether most seats have a node within reach, voter or not.
     std::function<bool()> reaches_most_seats = [] { return true; };
+    /// Asked when there is something to send. After a no, call flush() again.
+    std::function<bool(NodeId)> may_send = [](NodeId) { return true; };
   };
 
   /// `run` names it, and is never used again. It is one of `owners` at its gateway, which share some limits.

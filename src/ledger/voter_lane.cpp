@@ -6,6 +6,9 @@
 
 namespace seawall::ledger {
 
+/// A claim waits for it, and each costs a sync.
+constexpr Duration kTurn = 1ms;
+
 VoterLane::VoterLane(mesh::LaneAccess access, const Path& directory, bool has_copies,
                      config::LedgerSettings settings, Handlers handlers, const Roster& roster,
                      BookmarkFile bookmark)
@@ -27,7 +30,7 @@ VoterLane::VoterLane(mesh::LaneAccess access, const Path& directory, bool has_co
   });
   thread_ = std::jthread([this] {
     pthread_setname_np(pthread_self(), "ledger-network");
-    run_in_turns(*loop_, kLongTurn);
+    run_in_turns(*loop_, kTurn);
   });
 }
 
