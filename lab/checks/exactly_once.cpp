@@ -88,6 +88,7 @@ void check_answer(const RequestStory& story, const Attempt& attempt, Findings& f
 /// closed socket goes on delivering, and its retry can get there first.
 bool may_leave_hole(const RequestStory& story, const Attempt& attempt, Instant overtaken) {
   if (story.receipt_of(attempt) != nullptr) return true;  // it was declined
+  if (is_refused_stream(attempt)) return true;
   const bool is_refusal = !attempt.reason.empty() && (attempt.status == 503 || attempt.status / 100 == 4);
   if (attempt.ending == Ending::answered) return attempt.nonce != 0 || is_refusal;
   return std::ranges::any_of(story.receipts, [&](const Receipt* receipt) { return receipt->at < overtaken; });
@@ -114,7 +115,9 @@ void check_order(const Run& run, const ConnectionStory& story, Findings& finding
       if (!may_leave_hole(run.story_of(*missing), *missing, receipt->at)) report("hole", *missing, "without");
     }
     if (last_received != nullptr) {
-      if (attempt->sent < last_received->at) findings.add_cases("pipelined behind another");
+      if (attempt->sent < last_received->at)
+        findings.add_cases(story.connection->http2 ? "streams open beside another"
+                                                   : "pipelined behind another");
       if (receipt->at < run.story_of(*last_received).ran_by(*last_received)->at)
         report("reordering", *last_received, "before");
     }

@@ -32,9 +32,15 @@ class RefusalCheck {
       if (is_refusal(*attempt)) {
         add_refusal(story, *attempt, "with 503", figures_.with_503);
         check_time_to_refusal(story, *attempt, turn);
+      } else if (is_refused_stream(*attempt)) {
+        // Behind a GOAWAY it is as a request behind an answer that closes its connection.
+        if (connection.ending != Ending::hung_up)
+          add_refusal(story, *attempt, "as a stream", figures_.with_503);
       } else {
         check_time_to_receipt(story, *attempt, turn);
-        turn = attempt->ending == Ending::answered ? attempt->at : kNever;
+        turn = connection.http2                      ? std::max(turn, end_of_turn(*attempt))
+               : attempt->ending == Ending::answered ? attempt->at
+                                                     : kNever;
       }
     }
     if (!story.was_established()) return check_unopened(story);
@@ -54,6 +60,13 @@ class RefusalCheck {
                       run_.describe(story), connection.bytes_acked, cut_short ? "was closed" : "timed out"),
           run_.evidence(story));
     }
+  }
+
+  /// A stream waits until the one before it has been read, and the news of that has come back.
+  [[nodiscard]] Instant end_of_turn(const Attempt& attempt) const {
+    if (const history::Receipt* receipt = run_.story_of(attempt).receipt_of(attempt))
+      return receipt->at + run_.setup.backhaul_round_trip;
+    return attempt.ending == Ending::answered ? attempt.at : kNever;
   }
 
   void check_unopened(const ConnectionStory& story) {
@@ -156,6 +169,8 @@ class RefusalCheck {
         report("no Retry-After", "got 503 without Retry-After");
       if (is_refusal(*attempt) && story.receipt_of(*attempt) != nullptr)
         report("refused but received", "got 503, yet it reached the application");
+      if (is_refused_stream(*attempt) && story.receipt_of(*attempt) != nullptr)
+        report("refused but received", "was refused as a stream, yet it reached the application");
       // A gateway that is cut off in mid-claim cannot free the key, and may say so. It has not refused.
       const bool conflict = attempt->status == 409 || attempt->status == 422;
       const bool held =
@@ -165,8 +180,9 @@ class RefusalCheck {
                fmt::format("had never run, yet try {} got {}", attempt->number, attempt->status));
       }
       if (attempt->position >= 0) refusal = is_refusal(*attempt) ? attempt : nullptr;
-      never_passed_on &= is_refusal(*attempt) || story.declining_receipt(*attempt) != nullptr ||
-                         attempt->position < 0 || (held && story.receipts.empty());
+      never_passed_on &= is_refusal(*attempt) || is_refused_stream(*attempt) ||
+                         story.declining_receipt(*attempt) != nullptr || attempt->position < 0 ||
+                         (held && story.receipts.empty());
     }
   }
 

@@ -89,6 +89,10 @@ bool is_refusal(const Attempt& attempt) {
   return attempt.ending == Ending::answered && attempt.nonce == 0 && attempt.status == 503;
 }
 
+bool is_refused_stream(const Attempt& attempt) {
+  return attempt.ending == Ending::refused && attempt.position >= 0;
+}
+
 bool is_whole(const Attempt& attempt, const Receipt& receipt) {
   return receipt.leak == history::Leakiness::error_page ||
          (attempt.intact && attempt.body_bytes == receipt.body_bytes);
@@ -136,7 +140,7 @@ std::vector<history::Record> RequestStory::evidence() const {
 std::optional<Instant> ConnectionStory::last_answer() const {
   std::optional<Instant> last;
   for (const Attempt* attempt : attempts) {
-    if (attempt->ending == Ending::answered) last = attempt->at;
+    if (attempt->ending == Ending::answered) last = std::max(last.value_or(kAlways), attempt->at);
   }
   return last;
 }

@@ -44,6 +44,8 @@ struct ConnectionStory {
 
 /// A whole response that the mesh made itself, to say that the request was not passed on.
 bool is_refusal(const history::Attempt& attempt);
+/// Over HTTP/2, the mesh has said by REFUSED_STREAM or GOAWAY that it did not take the request up.
+bool is_refused_stream(const history::Attempt& attempt);
 /// Whether the body read is the whole of the one sent. An error page that names an origin is replaced.
 bool is_whole(const history::Attempt& attempt, const history::Receipt& receipt);
 

@@ -126,8 +126,9 @@ class Wait {
 
  private:
   [[nodiscard]] const Attempt* waiting_attempt() const {
-    const auto found = std::ranges::find_if(
-        story_.attempts, [](const Attempt* attempt) { return attempt->ending != Ending::answered; });
+    const auto found = std::ranges::find_if(story_.attempts, [](const Attempt* attempt) {
+      return attempt->ending != Ending::answered && !is_refused_stream(*attempt);
+    });
     return found == story_.attempts.end() ? nullptr : *found;
   }
 
@@ -238,9 +239,15 @@ std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story
   const auto first =
       std::ranges::lower_bound(story.packets, attempt.sent - run.history.clock_error, {}, time_of);
   const auto last = std::ranges::upper_bound(first, story.packets.end(), until, {}, time_of);
+  // Later streams and control frames are no excuse for this one's wait.
+  const auto is_behind_it = [&](const ClientPacket* packet) {
+    const ClientPacket& syn = *story.packets.front();
+    return attempt.end_byte != 0 && syn.syn && is_after(packet->sequence, syn.sequence + attempt.end_byte);
+  };
   std::optional<Instant> whole;
   std::vector<const ClientPacket*> arrived;
   for (const ClientPacket* packet : std::span(first, last)) {
+    if (is_behind_it(packet)) continue;
     const auto repeats = [&](const ClientPacket* earlier) {
       return holds(*earlier, packet->sequence + packet->bytes - 1);
     };
@@ -261,7 +268,7 @@ std::optional<Delivery> delivery_of(const Run& run, const ConnectionStory& story
   }
   // A bare ACK that follows a loss does not bring the bytes that were lost.
   const auto is_missing = [&](const ClientPacket* packet) {
-    return packet->fate != history::Fate::delivered && packet->bytes > 0 &&
+    return packet->fate != history::Fate::delivered && packet->bytes > 0 && !is_behind_it(packet) &&
            std::ranges::none_of(first, last, [&](const ClientPacket* copy) {
              return copy->fate == history::Fate::delivered && holds(*copy, packet->sequence);
            });

@@ -1,6 +1,7 @@
 #include "lab/history/file.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "lab/history/compression.hpp"
 #include "lab/history/packed.hpp"
@@ -8,7 +9,10 @@
 namespace seawall::lab::history {
 namespace {
 
-constexpr std::string_view kFormat = "seawall-lab history 2\n";
+constexpr std::string_view kFormat = "seawall-lab history 3\n";
+constexpr std::string_view kFormerFormat = "seawall-lab history 2\n";
+constexpr auto kFieldsAddedSince =
+    std::to_array<std::string_view>({"site_size", "flood_upstream", "end_byte", "http2"});
 static_assert(std::variant_size_v<Record> <= std::numeric_limits<Kinds>::digits);
 
 /// The seal has no bytes, and counts the records of the whole file, modulo 2^32.
@@ -28,8 +32,11 @@ class BatchReader {
       : file_(path, std::ios::binary), size_(std::filesystem::file_size(path)) {
     std::string format(std::min<size_t>(kFormat.size(), size_), 0);
     file_.read(format.data(), std::ssize(format));
-    if (!kFormat.starts_with(format))
+    if (format == kFormerFormat) {
+      absent_fields = kFieldsAddedSince;
+    } else if (!kFormat.starts_with(format)) {
       throw InputError("{} is not a history in this lab's format", path.string());
+    }
   }
 
   /// Nothing at the seal, or where the file was cut.
@@ -49,6 +56,7 @@ class BatchReader {
     return decompress(frame);
   }
 
+  std::span<const std::string_view> absent_fields;
   std::uint64_t whole_bytes = kFormat.size();
   std::uint32_t records = 0;
   std::optional<std::uint32_t> sealed;
@@ -63,6 +71,13 @@ Record take_record(Unpacker& bytes) {
   Unpacker::require(kind < std::variant_size_v<Record>);
   return boost::mp11::mp_with_index<std::variant_size_v<Record>>(
       kind, [&](auto index) -> Record { return bytes.take<std::variant_alternative_t<index, Record>>(); });
+}
+
+/// Two actions have since been put before these.
+void renumber_action(Record& record) {
+  Fault* fault = std::get_if<Fault>(&record);
+  if (fault != nullptr && fault->action > Action::remove)
+    fault->action = fault->action == Action::slow_disk ? Action::crash : Action::exit;
 }
 
 }  // namespace
@@ -112,7 +127,8 @@ std::optional<std::string> read_records(const Path& path, const Visit& visit, Ki
     std::vector<Record> records;
     try {
       const std::string bytes = file.read(*head);
-      for (Unpacker rest(bytes); !rest.is_done();) records.push_back(take_record(rest));
+      for (Unpacker rest(bytes, file.absent_fields); !rest.is_done();) records.push_back(take_record(rest));
+      if (!file.absent_fields.empty()) std::ranges::for_each(records, renumber_action);
     } catch (const InputError& error) {
       return fmt::format("{} is damaged before byte {}: {}", path.string(), file.whole_bytes, error.what());
     }

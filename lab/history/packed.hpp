@@ -1,7 +1,9 @@
 // Compact bytes for anything that described.hpp can turn into JSON: fields in order, numbers as varints.
 #pragma once
 
+#include <algorithm>
 #include <bit>
+#include <span>
 
 #include "lab/history/described.hpp"
 
@@ -48,7 +50,9 @@ void pack(std::string& bytes, const T& value) {
 /// Takes values off the front of some bytes. Throws InputError if they are not what pack() makes.
 class Unpacker {
  public:
-  explicit Unpacker(std::string_view bytes) : bytes_(bytes) {}
+  /// Fields with a name in `absent` are not in the bytes, and keep their defaults.
+  explicit Unpacker(std::string_view bytes, std::span<const std::string_view> absent = {})
+      : bytes_(bytes), absent_(absent) {}
 
   [[nodiscard]] bool is_done() const { return bytes_.empty(); }
 
@@ -85,7 +89,9 @@ class Unpacker {
       return items;
     } else {
       T value;
-      for_each_field(value, [&]<class Field>(const char*, Field& field) { field = take<Field>(); });
+      for_each_field(value, [&]<class Field>(const char* name, Field& field) {
+        if (std::ranges::count(absent_, name) == 0) field = take<Field>();
+      });
       return value;
     }
   }
@@ -113,6 +119,7 @@ class Unpacker {
   }
 
   std::string_view bytes_;
+  std::span<const std::string_view> absent_;
 };
 
 }  // namespace seawall::lab::history

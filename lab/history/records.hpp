@@ -273,7 +273,9 @@ BOOST_DESCRIBE_STRUCT(Request, (),
                        lender))
 
 /// How an attempt or a connection ended. `answered` is any whole response. `closed` is the client's own
-/// choice, `hung_up` the server's FIN, and `garbled` bytes that were not HTTP.
+/// choice, `hung_up` the server's FIN, and `garbled` bytes that were not HTTP. Over HTTP/2 an attempt can be
+/// `refused` or `reset` by itself. A connection on which one was reset takes no more, and ends as `reset`
+/// too.
 BOOST_DEFINE_ENUM_CLASS(Ending, answered, closed, refused, reset, hung_up, timeout, tls_failure, garbled,
                         unreachable)
 
@@ -292,13 +294,14 @@ struct Attempt {
   std::uint64_t answer_for = 0;  ///< The request hash that the answer names, or 0.
   std::uint64_t nonce = 0;       ///< The answer's fresh value, or 0.
   std::uint32_t body_bytes = 0;
-  bool intact = true;         ///< The body read is a prefix of the one that belongs to `nonce`.
-  std::string reason;         ///< The Seawall-Status header, of an answer that the mesh made.
-  bool fields_intact = true;  ///< The application's end-to-end fields came as it wrote them for `nonce`.
+  bool intact = true;          ///< The body read is a prefix of the one that belongs to `nonce`.
+  std::string reason;          ///< The Seawall-Status header, of an answer that the mesh made.
+  bool fields_intact = true;   ///< The application's end-to-end fields came as it wrote them for `nonce`.
+  std::uint64_t end_byte = 0;  ///< Over HTTP/2, how much its client had written with it, if that is known.
 };
 BOOST_DESCRIBE_STRUCT(Attempt, (),
                       (at, sent, request, number, connection, position, new_connection, ending, status,
-                       retry_after, answer_for, nonce, body_bytes, intact, reason, fields_intact))
+                       retry_after, answer_for, nonce, body_bytes, intact, reason, fields_intact, end_byte))
 
 struct Connection {
   Instant at;  ///< When it ended.
@@ -309,8 +312,10 @@ struct Connection {
   Ending ending = Ending::closed;
   std::uint64_t bytes_acked = 0;  ///< Of what the client wrote.
   std::string detail;
+  bool http2 = false;
 };
-BOOST_DESCRIBE_STRUCT(Connection, (), (at, dialled, established, id, client, ending, bytes_acked, detail))
+BOOST_DESCRIBE_STRUCT(Connection, (),
+                      (at, dialled, established, id, client, ending, bytes_acked, detail, http2))
 
 /// `other` is whatever bears no number of the lab's, such as a health check.
 BOOST_DEFINE_ENUM_CLASS(Sender, client, bot, other)

@@ -56,6 +56,7 @@ void visit_keys(Origins& origins, auto& key) {
   key("cap_rps", origins.cap_rps, {1, kRate.max});
   key("service_ms", origins.service_ms, kServiceMs);
   key("says_continue", origins.says_continue);
+  key("http2", origins.http2);
   key("leaky_share", origins.leaky_share, kShare);
   key("look_alike_share", origins.look_alike_share, kShare);
   key("declined_share", origins.declined_share, kShare);
@@ -70,6 +71,7 @@ void visit_keys(Clients& clients, auto& key) {
   key("request_bytes", clients.request_bytes, kBodyBytes);
   key("response_bytes", clients.response_bytes, kBodyBytes);
   key("pipelining_share", clients.pipelining_share, kShare);
+  key("http2_share", clients.http2_share, kShare);
   key("no_timestamps_share", clients.no_timestamps_share, kShare);
   key("small_mtu_share", clients.small_mtu_share, kShare);
   key("nat_share", clients.nat_share, kShare);

@@ -201,6 +201,8 @@ Scenario parse_scenario(std::string_view text, const std::string& origin, const 
     TomlTable table(*value);
     read_keys(table, section, scenario);
     if (scenario.origins.regions.empty()) fail_at(table, {"regions"}, "must name at least one region");
+    if (scenario.clients.http2_share > 0 && !scenario.clients.tls)
+      fail_at(table, {"http2_share"}, "needs tls, in which clients choose HTTP/2");
   });
   for (const TomlValue& entry : file.list("merchants")) {
     TomlTable table(entry);

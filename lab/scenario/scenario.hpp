@@ -64,6 +64,7 @@ struct Origins {
   double cap_rps = 120'000;
   Spread service_ms{2, 20};
   bool says_continue = true;  ///< Whether the application answers `Expect: 100-continue`.
+  bool http2 = false;         ///< Whether the application speaks HTTP/2, in place of HTTP/1.1.
   double leaky_share = 0.001;
   double look_alike_share = 0.001;
   double declined_share = 0;
@@ -81,6 +82,7 @@ struct Clients {
   Spread request_bytes{400, 4000};
   Spread response_bytes{600, 16'000};
   double pipelining_share = 0.05;
+  double http2_share = 0;
   double no_timestamps_share = 0.3;
   double small_mtu_share = 0.02;
   double nat_share = 0.1;

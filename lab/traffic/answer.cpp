@@ -1,5 +1,6 @@
 #include "lab/traffic/answer.hpp"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -47,9 +48,10 @@ const Form& form_of(Style style) {
   return kForms[static_cast<size_t>(style)];
 }
 
-bool has_fields(std::string_view head, std::string_view fields) {
+bool has_fields(std::string_view head, std::string_view fields, bool lowers_names) {
   while (!fields.empty()) {
-    const std::string_view line = fields.substr(0, fields.find('\n') + 1);
+    std::string line(fields.substr(0, fields.find('\n') + 1));
+    for (size_t at = 0; lowers_names && line[at] != ':'; ++at) line[at] = absl::ascii_tolower(line[at]);
     const size_t at = head.find(line);
     if (at == std::string_view::npos || at == 0 || head[at - 1] != '\n') return false;
     fields.remove_prefix(line.size());
@@ -118,11 +120,11 @@ Answer::Message Answer::message(size_t bytes, const Endpoint& application) const
 }
 
 Answer::Reading Answer::compare(std::string_view head, std::string_view coded, std::string_view decoded,
-                                bool whole) const {
+                                bool whole, bool crossed_http2) const {
   const Form& form = form_of(style());
   Reading reading;
   if (form.leak == Leakiness::none) {
-    reading.fields_intact = has_fields(head, form.fields);
+    reading.fields_intact = has_fields(head, form.fields, crossed_http2);
     if (form.compressed && whole) reading.intact = coded == gzip(decoded);
   } else if (form.leak == Leakiness::body || form.leak == Leakiness::compressed_body) {
     const size_t link = decoded.find('\n', decoded.find('\n') + 1);

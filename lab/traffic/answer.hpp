@@ -55,9 +55,9 @@ class Answer {
   /// The body grows if `bytes` cannot hold what it must say.
   [[nodiscard]] Message message(size_t bytes, const Endpoint& application) const;
   /// Compares what a client read with that message. `coded` is the body as it came, and `decoded` after any
-  /// gunzip. A prefix is intact too.
+  /// gunzip. A prefix is intact too. With `crossed_http2`, names are in lower case.
   [[nodiscard]] Reading compare(std::string_view head, std::string_view coded, std::string_view decoded,
-                                bool whole) const;
+                                bool whole, bool crossed_http2 = false) const;
 
  private:
   Answer() = default;

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "lab/traffic/answer.hpp"
 #include "lab/traffic/draws.hpp"
+#include "lab/traffic/http2_end.hpp"
 #include "lab/traffic/payment.hpp"
 #include "lab/traffic/sockets.hpp"
 
@@ -26,10 +27,12 @@ Style draw_style(const scenario::Origins& settings, bool takes_gzip, Random& ran
   return Style::plain;
 }
 
-std::string frame(Answer::Message answer, const HttpMessage& request, bool chunked) {
+std::string frame(Answer::Message answer, const HttpMessage& request, bool chunked, bool is_http2) {
   std::string text = std::move(answer.head);
   if (!request.keep_alive) text += "Connection: close\r\n";
-  if (chunked) {
+  if (chunked && is_http2) {
+    absl::StrAppend(&text, "\r\n", answer.body);
+  } else if (chunked) {
     absl::StrAppend(&text, "Transfer-Encoding: chunked\r\n\r\n", absl::Hex(answer.body.size()), "\r\n",
                     answer.body, "\r\n0\r\n\r\n");
   } else {
@@ -41,17 +44,19 @@ std::string frame(Answer::Message answer, const HttpMessage& request, bool chunk
 
 }  // namespace
 
-/// It reads a request, works on it, and writes the answer, and only then reads again.
+/// It reads a request, works on it, and writes the answer, and only then takes another.
 class Application::Connection final : public Poller::Watcher {
  public:
   Connection(Application& application, UniqueFd socket, int gateway)
       : application_(application), socket_(std::move(socket)), gateway_(gateway) {
+    if (application_.settings_.http2) http2_ = std::make_unique<Http2End>(Http2End::Role::server);
     application_.poller_.add(socket_.get(), *this);
   }
   ~Connection() { application_.poller_.remove(socket_.get()); }
 
   void finish_working() {
     working_ = false;
+    if (http2_) http2_->respond(stream_, std::exchange(answer_, {}));
     proceed();
   }
 
@@ -65,7 +70,30 @@ class Application::Connection final : public Poller::Watcher {
   }
 
   void proceed() {
-    if (!working_ && !exchange()) application_.connections_.erase(place);
+    const bool goes_on = http2_ ? keep_alive_ = keep_alive_ && exchange_http2() : working_ || exchange();
+    if (!goes_on && !working_) application_.connections_.erase(place);
+  }
+
+  /// It reads while it works, so as to acknowledge a PING, but only once it has noted the request before
+  /// that.
+  bool exchange_http2() {
+    bool is_open = true;
+    while (readable_ && is_open) is_open = receive();
+    try {
+      http2_->receive(std::exchange(reader_.unparsed(), {}));
+    } catch (const Error&) {
+      is_open = false;
+    }
+    for (const Http2End::Arrival& arrival : std::exchange(http2_->arrivals, {})) {
+      if (arrival.kind != Http2End::Arrival::Kind::whole) continue;
+      auto [due, answer] = application_.serve(arrival.message, gateway_);
+      if (std::exchange(working_, true)) return false;  // its SETTINGS allow one stream
+      application_.working_.emplace(due, this);
+      stream_ = arrival.stream;
+      answer_ = std::move(answer);
+    }
+    http2_->send(unsent_);
+    return send_some(socket_.get(), unsent_) == 0 && is_open;
   }
 
   /// Returns whether the connection goes on.
@@ -109,6 +137,9 @@ class Application::Connection final : public Poller::Watcher {
   int gateway_;
   RequestReader reader_;
   std::string unsent_;
+  std::unique_ptr<Http2End> http2_;
+  std::int32_t stream_ = 0;  // over HTTP/2, the one that it works on
+  std::string answer_;       // to that
   bool readable_ = false;
   bool peer_ended_ = false;
   bool working_ = false;
@@ -168,7 +199,8 @@ std::pair<Instant, std::string> Application::serve(const HttpMessage& request, i
   const Duration service = declined ? Duration() : from_seconds(draw(settings_.service_ms, random_) / 1000);
 
   // After a detour, the gateway that brings a request is not the one that has its connection.
-  const bool took_detour = request.head.find("\nVia:") != request.head.rfind("\nVia:");
+  const std::string_view via = settings_.http2 ? "\nvia:" : "\nVia:";
+  const bool took_detour = request.head.find(via) != request.head.rfind(via);
   receipts_.emplace_back(history::Receipt{.at = now,
                                           .origin = origin_,
                                           .sender = trace.sender,
@@ -184,7 +216,8 @@ std::pair<Instant, std::string> Application::serve(const HttpMessage& request, i
                                           .declined = declined,
                                           .look_alike = answer.is_look_alike(),
                                           .client_machine = trace.machine});
-  return {now + service, frame(std::move(message), request, is_payment && random_.chance(kChunkedShare))};
+  return {now + service,
+          frame(std::move(message), request, is_payment && random_.chance(kChunkedShare), settings_.http2)};
 }
 
 }  // namespace seawall::lab::traffic

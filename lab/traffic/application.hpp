@@ -32,7 +32,7 @@ class Application final : private Poller::Watcher {
   using Due = std::pair<Instant, Connection*>;
 
   void on_ready(bool ended) override;
-  /// Makes a receipt, and returns its answer and when that is due.
+  /// Makes a receipt, and returns its answer, as HTTP/1.1 text, and when that is due.
   std::pair<Instant, std::string> serve(const HttpMessage& request, int gateway);
 
   Poller& poller_;

@@ -33,6 +33,7 @@ struct Clients::Payment {
   bool on_time = false;
   Instant started;  ///< This attempt.
   Instant sent;
+  std::uint64_t end_byte = 0;
 };
 
 struct Clients::Session {
@@ -49,6 +50,7 @@ struct Clients::Session {
 Clients::Clients(const scenario::Scenario& scenario, Dialer& dialer, const LeakScanner& scanner,
                  history::Recorder& recorder, Board& board, std::uint64_t first_connection)
     : settings_(scenario.clients),
+      application_speaks_http2_(scenario.origins.http2),
       seed_(scenario.seed),
       dialer_(dialer),
       scanner_(scanner),
@@ -142,51 +144,62 @@ void Clients::expire(Instant now) {
 Clients::Session& Clients::open(size_t slot, const SourceHost& host) {
   const std::uint64_t id = next_connection_++;
   Session& session = *(sessions_[id] = std::make_unique<Session>(Session{id, slot, host}));
+  const bool is_http2 = Random(seed_, "http2 " + host.address.to_string()).chance(settings_.http2_share);
   session.http = std::make_unique<HttpConnection>(
       dialer_, host,
       HttpConnection::Handlers{
           .on_open = [this, &session] { write_waiting(session); },
-          .on_response = [this, &session](const Response& response) { on_response(session, response); },
-          .on_end = [this, &session](Ending ending) { close(session, ending); }},
-      HttpConnection::Depth::full, Persona::of_client(settings_, host, slot).hello);
+          .on_response = [this, &session](
+                             const Response& response) { on_response(session, Ending::answered, response); },
+          .on_end = [this, &session](Ending ending) { close(session, ending); },
+          .on_failure = std::bind_front(&Clients::on_response, this, std::ref(session))},
+      is_http2 ? HttpConnection::Depth::http2 : HttpConnection::Depth::full,
+      Persona::of_client(settings_, host, slot).hello);
   ++board_.connections;
   return session;
 }
 
 Clients::Session& Clients::session_of(size_t slot, const SourceHost& host) {
-  if (const auto found = slots_.find(slot); found != slots_.end()) return *found->second;
+  if (const auto found = slots_.find(slot); found != slots_.end() && !found->second->http->is_draining())
+    return *found->second;
   return *(slots_[slot] = &open(slot, host));
 }
 
 void Clients::enqueue(Session& session, const PaymentPtr& payment) {
   payment->started = payment->sent = Clock::now();
   payment->position = -1;
+  payment->end_byte = 0;
   payment->new_connection = !session.http->is_open();
   session.waiting.push_back(payment);
   deadlines_.emplace_back(payment->started + from_seconds(settings_.timeout_s), session.id);
 }
 
 void Clients::write_waiting(Session& session) {
-  if (session.retired && session.waiting.empty() && session.written.empty())
+  if (session.retired && session.waiting.empty() && session.written.empty() && !session.http->is_draining())
     return close(session, Ending::closed);
-  while (session.http->is_open() && !session.waiting.empty() &&
-         (session.written.empty() || session.waiting.front()->order.requests > 1)) {
+  while (
+      session.http->is_open() && !session.waiting.empty() &&
+      (session.written.empty() || session.http->is_http2() || session.waiting.front()->order.requests > 1)) {
     Payment& payment = *session.written.emplace_back(session.waiting.front());
     session.waiting.erase(session.waiting.begin());
     payment.sent = Clock::now();
     payment.position = session.next_position++;
     session.http->write(payment.request, history::Sender::client, payment.attempt);
+    payment.end_byte = session.http->end_of_last_request();
   }
 }
 
-void Clients::on_response(Session& session, const Response& response) {
-  if (session.written.empty()) {
-    read(response, true);
+void Clients::on_response(Session& session, Ending ending, const Response& response) {
+  const auto found = response.position
+                         ? std::ranges::find(session.written, *response.position, &Payment::position)
+                         : session.written.begin();
+  if (found == session.written.end()) {
+    read(session, response, true);
     return close(session, Ending::garbled);
   }
-  const PaymentPtr payment = session.written.front();
-  session.written.erase(session.written.begin());
-  conclude(session, payment, Ending::answered, response);
+  const PaymentPtr payment = std::move(*found);
+  session.written.erase(found);
+  conclude(session, payment, ending, response);
   write_waiting(session);
 }
 
@@ -199,9 +212,11 @@ void Clients::close(Session& session, Ending ending) {
   record.id = session.id;
   recorder_.add(std::move(record));
 
-  Response partial = session.http->partial_response();
-  for (const PaymentPtr& payment : session.written)
-    conclude(session, payment, ending, std::exchange(partial, {}));
+  for (const PaymentPtr& payment : session.written) {
+    const bool may_have_part = session.http->is_http2() || payment == session.written.front();
+    conclude(session, payment, ending,
+             may_have_part ? session.http->partial_response(payment->position) : Response());
+  }
   for (const PaymentPtr& payment : session.waiting) {
     if (session.next_position == 0 || payment->order.purpose == Purpose::closing) {
       conclude(session, payment, ending, {});
@@ -214,13 +229,13 @@ void Clients::close(Session& session, Ending ending) {
 void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending ending,
                        const Response& response) {
   const Instant now = Clock::now();
-  const Answer::Reading reading = read(response, ending == Ending::answered);
+  const Answer::Reading reading = read(session, response, ending == Ending::answered);
   recorder_.add(history::Attempt{now, payment->sent, payment->request.id, payment->attempt, session.id,
                                  payment->position, payment->new_connection, ending, response.status,
                                  response.retry_after, response.answer ? response.answer->request_hash() : 0,
                                  response.answer ? response.answer->nonce() : 0,
                                  static_cast<std::uint32_t>(reading.checked_bytes), reading.intact,
-                                 response.reason, reading.fields_intact});
+                                 response.reason, reading.fields_intact, payment->end_byte});
   if (auto* idle_slots = std::exchange(payment->order.idle_slots, nullptr))
     idle_slots->push_back(session.slot);
 
@@ -241,7 +256,7 @@ void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending
   --unfinished_;
 }
 
-Answer::Reading Clients::read(const Response& response, bool whole) {
+Answer::Reading Clients::read(const Session& session, const Response& response, bool whole) {
   if (response.status == 0) return {};
   const std::string inflated = response.compressed ? gunzip(response.body) : "";
   const std::string_view body = response.compressed ? inflated : response.body;
@@ -252,7 +267,8 @@ Answer::Reading Clients::read(const Response& response, bool whole) {
     leak->at = Clock::now();
     recorder_.add(std::move(*leak));
   }
-  return response.answer ? response.answer->compare(response.head, response.body, body, whole)
+  return response.answer ? response.answer->compare(response.head, response.body, body, whole,
+                                                    application_speaks_http2_ || session.http->is_http2())
                          : Answer::Reading{body.size()};
 }
 

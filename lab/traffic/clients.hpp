@@ -17,7 +17,8 @@ namespace seawall::lab::traffic {
 
 class Clients {
  public:
-  /// Requests that are due together on one slot's connection. More than one are pipelined.
+  /// Requests that are due together on one slot's connection. More than one are pipelined, or
+  /// concurrent streams.
   struct Order {
     Instant due;
     size_t slot = 0;
@@ -56,15 +57,16 @@ class Clients {
   void lend(Payment& payment);
   void enqueue(Session& session, const PaymentPtr& payment);
   void write_waiting(Session& session);
-  void on_response(Session& session, const Response& response);
+  void on_response(Session& session, history::Ending ending, const Response& response);
   void close(Session& session, history::Ending ending);
   void conclude(const Session& session, const PaymentPtr& payment, history::Ending ending,
                 const Response& response);
-  Answer::Reading read(const Response& response, bool whole);
+  Answer::Reading read(const Session& session, const Response& response, bool whole);
   void retry(const PaymentPtr& payment);
   void expire(Instant now);
 
   scenario::Clients settings_;
+  bool application_speaks_http2_;
   std::uint64_t seed_;
   Dialer& dialer_;
   const LeakScanner& scanner_;

@@ -3,7 +3,7 @@
 #include <array>
 
 #include "base/error.hpp"
-#include "lab/traffic/http_reader.hpp"
+#include "lab/traffic/http2_end.hpp"
 #include "lab/traffic/sockets.hpp"
 #include "lab/traffic/tcp_state.hpp"
 #include "lab/traffic/tls/client.hpp"
@@ -54,7 +54,9 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
  public:
   State(Dialer& dialer, UniqueFd socket, Handlers handlers, Depth depth, std::uint64_t hello)
       : poller_(dialer.poller_), socket_(std::move(socket)), handlers_(std::move(handlers)) {
-    if (dialer.tls_ && depth == Depth::full) tls_.emplace(*dialer.tls_, unsent_, hello);
+    record_.http2 = depth == Depth::http2;
+    if (record_.http2) http2_ = std::make_unique<Http2End>(Http2End::Role::client);
+    if (dialer.tls_ && depth != Depth::tcp_only) tls_.emplace(*dialer.tls_, unsent_, hello, record_.http2);
     record_.dialled = Clock::now();
     error_ = connect_to(socket_.get(), dialer.destination_.service);
     record_.client = local_endpoint(socket_.get());
@@ -62,16 +64,13 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
   }
 
   void write(std::string_view bytes) {
-    if (tls_) {
-      tls_->send(bytes, unsent_);
-    } else {
-      unsent_ += bytes;
-    }
-    send();
+    if (!http2_) return send_data(bytes);
+    last_stream_ = http2_->request(bytes);
+    send_frames();
   }
 
   void close() {
-    if (is_open() && tls_ && unsent_.empty()) {
+    if (open_ && !ended_ && tls_ && unsent_.empty()) {
       tls_->close(unsent_);
       send();
     }
@@ -80,8 +79,15 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
     socket_.reset();
   }
 
-  [[nodiscard]] bool is_open() const { return open_ && !ended_; }
-  [[nodiscard]] Response partial_response() const { return response_of(reader_.message()); }
+  [[nodiscard]] bool is_open() const { return open_ && !ended_ && !is_draining(); }
+  [[nodiscard]] bool is_http2() const { return http2_ != nullptr; }
+  [[nodiscard]] bool is_draining() const { return http2_ && (http2_->is_going_away() || has_lost_stream_); }
+  [[nodiscard]] std::uint64_t end_of_last_request() const {
+    return http2_ && http2_->has_sent(last_stream_) ? sent_bytes_ + unsent_.size() : 0;
+  }
+  [[nodiscard]] Response partial_response(int position) const {
+    return response_of(http2_ ? http2_->partial_message(2 * position + 1) : reader_.message());
+  }
 
   history::Connection record(Ending ending) {
     record_.at = Clock::now();
@@ -116,10 +122,27 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
     handlers_.on_open();
   }
 
+  void send_data(std::string_view bytes) {
+    if (tls_) {
+      tls_->send(bytes, unsent_);
+    } else {
+      unsent_ += bytes;
+    }
+    send();
+  }
+
+  void send_frames() {
+    std::string frames;
+    http2_->send(frames);
+    if (!frames.empty()) send_data(frames);
+  }
+
   /// A socket reports its failure once. If that is here, the poller still calls, and receive() ends it.
   void send() {
     if (ended_ || error_ != 0) return;
+    sent_bytes_ += unsent_.size();
     const int error = send_some(socket_.get(), unsent_);
+    sent_bytes_ -= unsent_.size();
     if (error != EPIPE) error_ = error;
   }
 
@@ -158,7 +181,35 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
   }
 
   void parse() {
+    if (http2_) return parse_frames();
     while (!ended_ && has_response()) deliver();
+  }
+
+  void parse_frames() {
+    if (ended_ || reader_.unparsed().empty()) return;
+    try {
+      http2_->receive(std::exchange(reader_.unparsed(), {}));
+    } catch (const Error& error) {
+      return end(Ending::garbled, error.what());
+    }
+    while (!ended_ && !http2_->arrivals.empty()) {
+      Http2End::Arrival arrival = std::move(http2_->arrivals.front());
+      http2_->arrivals.pop_front();
+      deliver(std::move(arrival));
+    }
+    if (ended_) return;
+    send_frames();
+    if (!is_draining() || !http2_->is_idle()) return;
+    has_lost_stream_ ? end(Ending::reset, "a stream was reset") : end(Ending::hung_up, "it sent GOAWAY");
+  }
+
+  void deliver(Http2End::Arrival arrival) {
+    using Kind = Http2End::Arrival::Kind;
+    Response response = response_of(std::move(arrival.message));
+    response.position = arrival.stream / 2;
+    has_lost_stream_ |= arrival.kind == Kind::reset;
+    if (arrival.kind == Kind::whole) return handlers_.on_response(response);
+    handlers_.on_failure(arrival.kind == Kind::refused ? Ending::refused : Ending::reset, response);
   }
 
   bool has_response() {
@@ -203,7 +254,11 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
   Handlers handlers_;
   std::string unsent_;
   std::optional<tls::Client> tls_;
-  ResponseReader reader_;
+  std::uint64_t sent_bytes_ = 0;
+  ResponseReader reader_;  // over HTTP/2, only its buffer
+  std::unique_ptr<Http2End> http2_;
+  std::int32_t last_stream_ = 0;
+  bool has_lost_stream_ = false;
   history::Connection record_;
 };
 
@@ -235,8 +290,20 @@ bool HttpConnection::is_open() const {
   return state_->is_open();
 }
 
-Response HttpConnection::partial_response() const {
-  return state_->partial_response();
+bool HttpConnection::is_http2() const {
+  return state_->is_http2();
+}
+
+bool HttpConnection::is_draining() const {
+  return state_->is_draining();
+}
+
+std::uint64_t HttpConnection::end_of_last_request() const {
+  return state_->end_of_last_request();
+}
+
+Response HttpConnection::partial_response(int position) const {
+  return state_->partial_response(position);
 }
 
 history::Connection HttpConnection::record(Ending ending) const {

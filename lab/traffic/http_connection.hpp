@@ -1,4 +1,5 @@
-// One client connection: a kernel TCP socket, TLS if the scenario has it, and HTTP responses out of it.
+// One client connection: a kernel TCP socket, TLS if the scenario has it, and responses of HTTP/1.1 or HTTP/2
+// out of it.
 #pragma once
 
 #include <functional>
@@ -43,6 +44,7 @@ struct Response {
   std::string reason;  ///< Its Seawall-Status header.
   std::string head;    ///< The reason phrase and every field, each on a line.
   std::string body;
+  std::optional<int> position;  ///< Over HTTP/2, of its request among those written.
 };
 
 class Dialer {
@@ -68,8 +70,10 @@ class HttpConnection {
     std::function<void()> on_open = [] {};
     std::function<void(const Response&)> on_response = [](const Response&) {};
     std::function<void(history::Ending)> on_end;
+    /// Over HTTP/2, for a request that was `refused` or `reset` by itself.
+    std::function<void(history::Ending, const Response&)> on_failure;
   };
-  enum class Depth { tcp_only, full };
+  enum class Depth { tcp_only, full, http2 };
 
   /// `hello` is as in tls::Client.
   HttpConnection(Dialer& dialer, const SourceHost& host, Handlers handlers, Depth depth = Depth::full,
@@ -78,11 +82,17 @@ class HttpConnection {
   HttpConnection& operator=(const HttpConnection&) = delete;
   ~HttpConnection();
 
-  /// Only after on_open.
+  /// Only after on_open. Over HTTP/2 it must be one whole request, as HTTP/1.1 text.
   void write(std::string_view bytes);
   void write(const PaymentRequest& request, history::Sender sender, int attempt = 0);
   [[nodiscard]] bool is_open() const;
-  [[nodiscard]] Response partial_response() const;
+  [[nodiscard]] bool is_http2() const;
+  /// Over HTTP/2: it takes no more requests, and ends once those that it has have ended.
+  [[nodiscard]] bool is_draining() const;
+  /// Over HTTP/2, how many bytes it has written, if the last request is all among them. Otherwise 0.
+  [[nodiscard]] std::uint64_t end_of_last_request() const;
+  /// Over HTTP/1.1, of the oldest request that has none.
+  [[nodiscard]] Response partial_response(int position) const;
   /// Its record, were it to end now.
   [[nodiscard]] history::Connection record(history::Ending ending) const;
 

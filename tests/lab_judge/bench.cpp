@@ -53,8 +53,9 @@ std::vector<std::string> violations(const report::Report& report) {
   return kinds;
 }
 
-Bench::Bench(Flaw flaw, const scenario::Overrides& settings)
+Bench::Bench(Flaw flaw, const scenario::Overrides& settings, bool speaks_http2)
     : scenario(plain_scenario(settings)), population(scenario, 10'000, source_networks()) {
+  scenario.clients.http2_share = speaks_http2 ? 1 : 0;
   const Path place = fmt::format("/proc/self/fd/{}", namespace_.fd());
   namespace_.configure({"route add local default dev lo"});
   check_errno(setns(namespace_.fd(), CLONE_NEWNET), "enter the bench's namespace");
@@ -77,7 +78,7 @@ Bench::Bench(Flaw flaw, const scenario::Overrides& settings)
   capture_watch_.emplace(loop, capture_.get(), [this] { read_packets(); });
   boundary.emplace(stage, scenario.clients.tls, 1, population, recorder);
   application.emplace(poller, scenario, 0, stage.origins[0], Random(scenario.seed), recorder);
-  gateway.emplace(stage.service, stage.origins[0].application, flaw, stage.service_ca);
+  gateway.emplace(stage.service, stage.origins[0].application, flaw, stage.service_ca, speaks_http2);
   dialer.emplace(poller, traffic::destination_of(stage, scenario.clients.tls));
   scanner_.emplace(stage.hidden, stage.service, scenario.clients.tls);
   clients_.emplace(scenario, *dialer, *scanner_, recorder, board_, 1);

@@ -32,8 +32,9 @@ std::vector<std::string> violations(const report::Report& report);
 
 class Bench {
  public:
-  /// `settings` are overrides of a scenario without TLS, retries, borrowers or unusual answers.
-  explicit Bench(Flaw flaw = Flaw::none, const scenario::Overrides& settings = {});
+  /// `settings` are overrides of a scenario without TLS, retries, borrowers or unusual answers. With
+  /// `speaks_http2` all clients do, by prior knowledge.
+  explicit Bench(Flaw flaw = Flaw::none, const scenario::Overrides& settings = {}, bool speaks_http2 = false);
   ~Bench();
 
   /// Sends requests on a slot's connection, pipelined if there are several.

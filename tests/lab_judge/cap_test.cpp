@@ -222,6 +222,41 @@ TEST(Cap, TwoSegmentsSentAgainAsOneGiveMoreTimeOnlyIfTheFirstWasLost) {
   }
 }
 
+TEST(Cap, AStreamWaitsOnlyUntilTheOneBeforeItIsRead) {
+  for (const bool is_http2 : {false, true}) {
+    Story story;
+    demand(story, 10, 297, 0);
+    is_http2 ? story.open_http2(15) : story.open(15);
+    story.answered(20, 0, 0, 2.5);
+    story.refused(20, 3);
+    story.close(120);
+    EXPECT_EQ(testing::Value(violations(story.judge()), Contains("cap: late refusal")), is_http2);
+  }
+}
+
+TEST(Cap, ALaterStreamGivesARefusalNoMoreTime) {
+  for (const bool is_later : {false, true}) {
+    Story story = full_origins();
+    story.next_bytes(21.5, 0);
+    story.end_byte = is_later ? 500 : 580;
+    story.refused(20, 3);
+    story.close(120);
+    EXPECT_EQ(story.judge().promises->cap.violations, is_later ? 1 : 0);
+  }
+}
+
+TEST(Cap, ARefusedStreamIsARefusalUnlessItsConnectionIsGoingAway) {
+  for (const history::Ending ending : {history::Ending::closed, history::Ending::hung_up}) {
+    Story story;
+    story.open_http2(15);
+    story.answered(15, 0);
+    story.refused_stream(20);
+    story.close(21, ending);
+    EXPECT_EQ(testing::Value(violations(story.judge()), ElementsAre("cap: needless refusal")),
+              ending == history::Ending::closed);
+  }
+}
+
 TEST(Cap, ALostAckGivesARefusalNoMoreTime) {
   Story story = full_origins();
   story.packet(21, 0, history::Fate::lost);

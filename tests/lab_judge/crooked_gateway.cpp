@@ -5,6 +5,9 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <sstream>
+
+#include "lab/traffic/http2_end.hpp"
 
 namespace seawall::lab::test {
 namespace {
@@ -22,11 +25,34 @@ CrookedGateway::Response own_answer(web::status status) {
   return response;
 }
 
+CrookedGateway::Request request_of(const traffic::HttpMessage& message) {
+  std::string text = message.method + " " + message.head + "\r\n" + message.body;
+  text.insert(text.find('\r'), " HTTP/1.1");
+  web::request_parser<web::string_body> parser;
+  parser.eager(true);
+  boost::system::error_code ignored;
+  parser.put(boost::asio::buffer(text), ignored);
+  return parser.release();
+}
+
+/// Both take a number of up to 255.
+std::string reset_frame(std::int32_t stream, std::uint32_t code) {
+  return {0, 0, 4, NGHTTP2_RST_STREAM,     0, 0, 0, 0, static_cast<char>(stream),
+          0, 0, 0, static_cast<char>(code)};
+}
+
+std::string goaway_frame(std::int32_t last) {
+  return {0, 0, 8, NGHTTP2_GOAWAY, 0, 0, 0, 0, 0, 0, 0, 0, static_cast<char>(last), 0, 0, 0, 0};
+}
+
 }  // namespace
 
 CrookedGateway::CrookedGateway(const Endpoint& service, const Endpoint& application, Flaw flaw,
-                               const Path& certificate)
-    : application_(application), flaw_(flaw), acceptor_(loop_, tcp_endpoint(service)) {
+                               const Path& certificate, bool speaks_http2)
+    : application_(application),
+      flaw_(flaw),
+      speaks_http2_(speaks_http2),
+      acceptor_(loop_, tcp_endpoint(service)) {
   if (!certificate.empty()) {
     tls_.emplace(boost::asio::ssl::context::tls_server);
     tls_->use_certificate_chain_file(certificate);
@@ -53,6 +79,7 @@ void CrookedGateway::accept() {
     Socket& socket = sockets_.emplace_back(std::move(accepted));
     connections_.emplace_back([this, &socket] {
       try {
+        if (speaks_http2_) return serve_http2(socket);
         if (!tls_) return serve(socket, socket);
         boost::asio::ssl::stream<Socket&> stream(socket, *tls_);
         stream.handshake(boost::asio::ssl::stream_base::server);
@@ -85,6 +112,43 @@ void CrookedGateway::serve(Stream& client, Socket& socket) {
       response.prepare_payload();
       web::write(client, response);
     }
+  }
+}
+
+// It answers the streams of a burst last to first, which is no flaw.
+void CrookedGateway::serve_http2(Socket& client) {
+  traffic::Http2End end(traffic::Http2End::Role::server, 100);
+  for (bool first = true;; first = false) {
+    while (end.arrivals.empty() || client.available() > 0) {
+      std::array<char, 16384> buffer{};
+      end.receive({buffer.data(), client.read_some(boost::asio::buffer(buffer))});
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));  // for the rest of the burst
+    }
+    auto arrivals = std::exchange(end.arrivals, {});
+    std::string frames;
+    end.send(frames);
+    if (flaw_ == Flaw::goes_away) {
+      arrivals.resize(1);
+      frames += goaway_frame(arrivals[0].stream);
+    }
+    std::vector<Request> burst;
+    burst.reserve(arrivals.size());
+    for (const auto& arrival : arrivals) burst.push_back(request_of(arrival.message));
+    std::vector<Response> responses = answer(std::move(burst));
+    for (size_t index = responses.size(); index-- > 0;) {
+      const std::int32_t stream = arrivals[index].stream;
+      responses[index].chunked(false);
+      responses[index].prepare_payload();
+      if (flaw_ == Flaw::refuses_streams_after_sending) {
+        frames += reset_frame(stream, NGHTTP2_REFUSED_STREAM);
+      } else if (flaw_ == Flaw::resets_streams && !first && index == 0) {
+        frames += reset_frame(stream, NGHTTP2_INTERNAL_ERROR);
+      } else if (flaw_ != Flaw::stops_answering || first || index > 0) {
+        end.respond(stream, (std::ostringstream() << responses[index]).str());
+        end.send(frames);
+      }
+    }
+    boost::asio::write(client, boost::asio::buffer(frames));
   }
 }
 

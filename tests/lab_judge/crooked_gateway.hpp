@@ -36,6 +36,10 @@ enum class Flaw {
   stores_by_key_alone,
   masks_bodies,
   masks_fields,
+  // The rest are for HTTP/2.
+  refuses_streams_after_sending,
+  resets_streams,
+  goes_away,
 };
 
 class CrookedGateway {
@@ -43,8 +47,9 @@ class CrookedGateway {
   using Request = boost::beast::http::request<boost::beast::http::string_body>;
   using Response = boost::beast::http::response<boost::beast::http::string_body>;
 
-  /// With a `certificate`, a file that also holds its key, it speaks TLS.
-  CrookedGateway(const Endpoint& service, const Endpoint& application, Flaw flaw, const Path& certificate);
+  /// With a `certificate`, a file that also holds its key, it speaks TLS. Its HTTP/2 is without.
+  CrookedGateway(const Endpoint& service, const Endpoint& application, Flaw flaw, const Path& certificate,
+                 bool speaks_http2 = false);
   ~CrookedGateway();
 
   /// Every request that clients have sent so far.
@@ -56,12 +61,14 @@ class CrookedGateway {
   void accept();
   template <class Stream>
   void serve(Stream& client, Socket& socket);
+  void serve_http2(Socket& client);
   std::vector<Response> answer(std::vector<Request> burst);
   Response answer(Request request);
   Response forward(const Request& request);
 
   Endpoint application_;
   Flaw flaw_;
+  bool speaks_http2_;
   boost::asio::io_context loop_;
   boost::asio::ip::tcp::acceptor acceptor_;
   std::optional<boost::asio::ssl::context> tls_;

@@ -41,7 +41,20 @@ class Story {
     connection_.client = {IpAddress::from_v4(0xf0000000 + connection_.id), 5000};
     connection_.dialled = connection_.established = at(at_s);
     connection_.bytes_acked = 500;
+    connection_.http2 = false;
     position_ = 0;
+  }
+
+  void open_http2(double at_s) {
+    open(at_s);
+    connection_.http2 = true;
+  }
+
+  /// Over HTTP/2, a request that the mesh turns away with REFUSED_STREAM.
+  void refused_stream(double at_s) {
+    history::Attempt attempt = send(at_s, 0, at_s + 0.1);
+    attempt.ending = history::Ending::refused;
+    add(attempt);
   }
 
   void packet(double at_s, int site, history::Fate fate = history::Fate::delivered) {
@@ -111,7 +124,8 @@ class Story {
   }
 
   history::History history;
-  Duration service{};  ///< Of the answers that follow.
+  std::uint64_t end_byte = 0;  ///< Of the requests that follow.
+  Duration service{};          ///< Of the answers that follow.
 
  private:
   history::Attempt send(double at_s, int site, double until_s) {
@@ -122,7 +136,8 @@ class Story {
             .sent = at(at_s),
             .request = requests_,
             .connection = connection_.id,
-            .position = position_++};
+            .position = position_++,
+            .end_byte = end_byte};
   }
 
   int gateways_;

@@ -28,6 +28,7 @@ enum class Extension : std::uint8_t {
   server_name = 0,
   supported_groups = 10,
   signature_algorithms = 13,
+  application_protocols = 16,
   supported_versions = 43,
   psk_key_exchange_modes = 45,
   key_share = 51,
@@ -66,15 +67,13 @@ Context::Context(const std::string& ca_file, const std::string& server_name) : t
   fill_secret(private_key_);
   std::array<std::uint8_t, crypto_scalarmult_BYTES> share{};
   crypto_scalarmult_base(share.data(), private_key_.data());
-  hello_end_ = prefixed("\0"sv, 1) +
-               prefixed(extension(Extension::server_name, prefixed('\0' + prefixed(server_name, 2), 2)) +
-                            extension(Extension::supported_groups, prefixed(kX25519, 2)) +
-                            extension(Extension::signature_algorithms, prefixed(kSignatureSchemes, 2)) +
-                            extension(Extension::supported_versions, prefixed("\3\4", 1)) +
-                            extension(Extension::psk_key_exchange_modes, prefixed("\1", 1)) +
-                            extension(Extension::key_share,
-                                      prefixed(std::string(kX25519) + prefixed(as_text(share), 2), 2)),
-                        2);
+  extensions_ =
+      extension(Extension::server_name, prefixed('\0' + prefixed(server_name, 2), 2)) +
+      extension(Extension::supported_groups, prefixed(kX25519, 2)) +
+      extension(Extension::signature_algorithms, prefixed(kSignatureSchemes, 2)) +
+      extension(Extension::supported_versions, prefixed("\3\4", 1)) +
+      extension(Extension::psk_key_exchange_modes, prefixed("\1", 1)) +
+      extension(Extension::key_share, prefixed(std::string(kX25519) + prefixed(as_text(share), 2), 2));
 }
 
 struct Client::Handshake {
@@ -87,7 +86,7 @@ struct Client::Handshake {
   EVP_PKEY* server_key = nullptr;
 };
 
-Client::Client(Context& context, std::string& out, std::uint64_t variant)
+Client::Client(Context& context, std::string& out, std::uint64_t variant, bool offers_http2)
     : context_(context), handshake_(std::make_unique<Handshake>()) {
   const auto random_bytes = [&] {
     std::string bytes;
@@ -98,9 +97,11 @@ Client::Client(Context& context, std::string& out, std::uint64_t variant)
   for (size_t bit = 0; bit < kOlderSuites; ++bit) {
     if ((variant >> bit & 1) != 0) codes += number(kFirstOlderSuite + bit, 2);
   }
-  handshake_->transcript = message(Message::client_hello, std::string(kLegacyVersion) + random_bytes() +
-                                                              prefixed(random_bytes(), 1) +
-                                                              prefixed(codes, 2) + context.hello_end_);
+  std::string extensions = context.extensions_;
+  if (offers_http2) extensions += extension(Extension::application_protocols, prefixed(prefixed("h2", 1), 2));
+  handshake_->transcript = message(
+      Message::client_hello, std::string(kLegacyVersion) + random_bytes() + prefixed(random_bytes(), 1) +
+                                 prefixed(codes, 2) + prefixed("\0"sv, 1) + prefixed(extensions, 2));
   out += plain_record(Content::handshake, handshake_->transcript);
 }
 

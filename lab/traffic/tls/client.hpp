@@ -23,7 +23,7 @@ class Context {
   std::vector<Suite> suites_;
   std::array<std::uint8_t, 32> private_key_{};
   std::string suite_codes_;
-  std::string hello_end_;  // all that follows the suites
+  std::string extensions_;
   Random random_{secret_number()};
 };
 
@@ -31,7 +31,7 @@ class Client {
  public:
   /// Each method appends what is to be sent to `out`. Each low bit of `variant` adds a suite of TLS 1.2 to
   /// the hello, and so gives it another fingerprint.
-  Client(Context& context, std::string& out, std::uint64_t variant = 0);
+  Client(Context& context, std::string& out, std::uint64_t variant = 0, bool offers_http2 = false);
   ~Client();
 
   /// Appends the server's data to `data`. Throws Error if the handshake or a record fails, or on an alert.

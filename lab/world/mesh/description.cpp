@@ -33,6 +33,14 @@ std::string describe_service(const Layout& layout) {
   return text;
 }
 
+/// Clients' HTTP/2 needs an early confirmation from the application.
+std::string describe_http2(const scenario::Scenario& scenario) {
+  const bool for_clients = scenario.clients.http2_share > 0;
+  if (!for_clients && !scenario.origins.http2) return "";
+  return fmt::format("\n[gateway.service.payments]\nhttp2 = {}\n{} = true\n", for_clients,
+                     scenario.origins.http2 ? "application_http2" : "expect_continue");
+}
+
 std::string session_keys(CableIndex cable, std::string_view separator) {
   return fmt::format(R"(address = "{}"{}local_address = "{}")", Layout::neighbour_address(cable).to_string(),
                      separator, Layout::site_address(cable).to_string());
@@ -119,7 +127,7 @@ std::string describe_mesh(const Layout& layout, const std::set<StationIndex>& re
     if (station.role == Role::application) text += describe_origin(layout, station, removed);
     if (station.role == Role::controller) text += member("controller", station) + located(station.location);
   }
-  return text;
+  return text + describe_http2(layout.scenario);
 }
 
 Settings scaled_limits(double scale) {
