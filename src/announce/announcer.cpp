@@ -10,6 +10,27 @@
 #include "base/process.hpp"
 
 namespace seawall::announce {
+namespace {
+
+Session describe(const config::Neighbour& neighbour, Families announced, const wire::Report& report) {
+  Session session{.neighbour = neighbour.name};
+  Families carried = 0;
+  for (const Protocol& wanted : protocols_for(neighbour, announced)) {
+    const auto found = std::ranges::find(report.protocols(), wanted.name, &wire::Report::Protocol::name);
+    if (found == report.protocols().end()) continue;
+    if (found->established()) carried |= wanted.families & ~found->lacking();
+    session.exporting |= found->exporting();
+    session.flow_rules += found->flow_rules();
+    if (session.detail != found->detail())
+      session.detail += (session.detail.empty() ? "" : "; over IPv6: ") + found->detail();
+  }
+  session.established = carried != 0;
+  if (session.established) session.lacking = announced & ~carried;
+  session.detail += report.error();
+  return session;
+}
+
+}  // namespace
 
 class Announcer::Parts {
  public:
@@ -153,16 +174,15 @@ class Announcer::Parts {
       withdrawn_after_ = Instant(std::chrono::nanoseconds(report.withdrawn_after_ns()));
     }
     for (size_t i = 0; i < sessions.size(); ++i) {
-      const auto found = std::ranges::find(report.protocols(), protocol_name(site().neighbours[i]),
-                                           &wire::Report::Protocol::name);
-      const auto& protocol = found == report.protocols().end() ? wire::Report::Protocol() : *found;
-      Session& session = sessions[i];
-      if (session.established != protocol.established()) {
-        spdlog::info("the BGP session with {} is {}", session.neighbour,
-                     protocol.established() ? "up" : "down");
+      const Session now = describe(site().neighbours[i], families_of(config_.prefixes), report);
+      const Session before = std::exchange(sessions[i], now);
+      if (before.established != now.established)
+        spdlog::info("the BGP session with {} is {}", now.neighbour, now.established ? "up" : "down");
+      if (before.lacking != now.lacking && now.established) {
+        spdlog::info("{} hears of {}", now.neighbour,
+                     now.lacking == 0 ? "both families"
+                                      : fmt::format("no {}: {}", name_of_family(now.lacking), now.detail));
       }
-      session = {session.neighbour, protocol.established(), protocol.exporting(),
-                 protocol.detail() + report.error(), protocol.flow_rules()};
     }
     for (const auto& handler : handlers) handler();
   }

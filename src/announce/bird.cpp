@@ -15,6 +15,7 @@
 #include <sstream>
 #include <thread>
 
+#include "announce/families.hpp"
 #include "base/error.hpp"
 
 namespace seawall::announce {
@@ -55,38 +56,70 @@ std::uint32_t exported_routes(absl::string_view line) {
   return absl::SimpleAtoi(before.substr(before.rfind(' ') + 1), &count) ? count : 0;
 }
 
+/// What BIRD says of one channel of a session.
+struct Channel {
+  std::string name;
+  bool is_up = false;
+  bool has_next_hop =
+      true;  ///< Without one, BIRD counts the routes as exported, and sends a withdrawal for each.
+  std::uint32_t exported = 0;
+};
+
+std::string_view obstacle_to(const Channel& channel) {
+  if (!channel.is_up)
+    return channel.name == "ipv4" ? "the neighbour takes no IPv4" : "the neighbour takes no IPv6";
+  if (channel.name == "ipv6") return "with no IPv6 next hop: give the interface an IPv6 address";
+  return "with no IPv4 next hop: give the interface an IPv4 address, or have the neighbour enable extended "
+         "next hops";
+}
+
+void sum_up(const std::vector<Channel>& channels, wire::Report::Protocol& session) {
+  if (!session.established()) return;
+  std::vector<std::string> obstacles;
+  bool carries_any = false;
+  for (const Channel& channel : channels) {
+    if (channel.name.starts_with("flow")) {
+      session.set_flow_rules(session.flow_rules() + channel.exported);
+    } else if (channel.is_up && channel.has_next_hop) {
+      carries_any = true;
+      if (channel.exported > 0) session.set_exporting(true);
+    } else {
+      session.set_lacking(session.lacking() | (channel.name == "ipv4" ? kIpv4 : kIpv6));
+      obstacles.emplace_back(obstacle_to(channel));
+    }
+  }
+  if (obstacles.empty()) return;
+  session.set_established(carries_any);
+  session.set_detail("Connected, but " + absl::StrJoin(obstacles, ", and "));
+}
+
 }  // namespace
 
 wire::Report parse_protocols(std::string_view reply) {
   constexpr size_t kDetailColumn = 5;  // after name, protocol, table, state and time
   wire::Report report;
-  wire::Report::Protocol* session = nullptr;
-  bool in_flowspec = false;
+  std::vector<std::vector<Channel>> channels;  // by session
+  bool in_session = false;
   for (const auto line : absl::StrSplit(std::string(reply), '\n')) {
     if (absl::StartsWith(line, "1002-")) {
       const std::vector<std::string> words = absl::StrSplit(line.substr(5), ' ', absl::SkipEmpty());
-      session = words.size() >= kDetailColumn && words[1] == "BGP" ? report.add_protocols() : nullptr;
-      if (session == nullptr) continue;
-      session->set_name(words[0]);
-      session->set_detail(absl::StrJoin(words.begin() + kDetailColumn, words.end(), " "));
-      session->set_established(session->detail().starts_with("Established"));
-    } else if (session == nullptr) {
-      continue;
-    } else if (absl::StrContains(line, " Channel ")) {
-      in_flowspec = absl::EndsWith(line, " flow4");
-    } else if (in_flowspec) {
-      if (absl::StrContains(line, " Routes: ")) session->set_flow_rules(exported_routes(line));
-    } else if (absl::StrContains(line, "BGP Next hop:") && absl::EndsWith(line, " ::")) {
-      // BIRD counts the routes as exported, and sends a withdrawal for each.
-      session->set_established(false);
-      session->set_exporting(false);
-      session->set_detail(
-          "Connected, but with no IPv4 next hop: give the interface an IPv4 address, or have the neighbour "
-          "enable extended next hops");
-    } else if (absl::StrContains(line, " Routes: ")) {
-      session->set_exporting(exported_routes(line) > 0);
+      in_session = words.size() >= kDetailColumn && words[1] == "BGP";
+      if (!in_session) continue;
+      wire::Report::Protocol& session = *report.add_protocols();
+      session.set_name(words[0]);
+      session.set_detail(absl::StrJoin(words.begin() + kDetailColumn, words.end(), " "));
+      session.set_established(session.detail().starts_with("Established"));
+      channels.emplace_back();
+    } else if (in_session && absl::StrContains(line, " Channel ")) {
+      channels.back().push_back({std::string(line.substr(line.rfind(' ') + 1))});
+    } else if (in_session && !channels.back().empty()) {
+      Channel& channel = channels.back().back();
+      if (absl::StrContains(line, " State: ")) channel.is_up = absl::EndsWith(line, " UP");
+      if (absl::StrContains(line, "BGP Next hop:")) channel.has_next_hop = !absl::EndsWith(line, " ::");
+      if (absl::StrContains(line, " Routes: ")) channel.exported = exported_routes(line);
     }
   }
+  for (int i = 0; i < report.protocols_size(); ++i) sum_up(channels[i], *report.mutable_protocols(i));
   return report;
 }
 

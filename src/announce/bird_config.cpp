@@ -18,10 +18,17 @@ bool can_quote(std::string_view text) {
   return std::ranges::all_of(text, [](char c) { return absl::ascii_isprint(c) && c != '"' && c != '\\'; });
 }
 
-std::string static_routes(const std::vector<Prefix>& prefixes) {
-  std::string text = "protocol static declared_ipv4 {\n  ipv4;\n";
-  for (const Prefix& prefix : prefixes) text += fmt::format("  route {} blackhole;\n", prefix.to_string());
+std::string static_routes(const std::vector<Prefix>& prefixes, Families family) {
+  std::string text = fmt::format("protocol static declared_{0} {{\n  {0};\n", name_of_family(family));
+  for (const Prefix& prefix : prefixes) {
+    if (family_of(prefix.address()) == family)
+      text += fmt::format("  route {} blackhole;\n", prefix.to_string());
+  }
   return text + "}\n";
+}
+
+std::string_view flowspec_of(Families family) {
+  return family == kIpv4 ? "flow4" : "flow6";
 }
 
 std::string export_filter(const config::BgpSettings& settings, config::Asn asn, Announcement announcement) {
@@ -58,12 +65,13 @@ std::string session_options(const config::Neighbour& neighbour, const Passwords&
 }
 
 std::string flow_route(const FlowRule& rule) {
-  std::string text = fmt::format("  route flow4 {{ dst {};", rule.destination.to_string());
+  const Families family = family_of(rule.destination.address());
+  std::string text = fmt::format("  route {} {{ dst {};", flowspec_of(family), rule.destination.to_string());
   if (rule.source) text += fmt::format(" src {};", rule.source->to_string());
   const auto match = [&](std::string_view field, const Ranges& ranges) {
     if (!ranges.empty()) text += fmt::format(" {} {};", field, to_string(ranges));
   };
-  match("proto", rule.protocols);
+  match(family == kIpv4 ? "proto" : "next header", rule.protocols);
   match("dport", rule.ports);
   match("icmp type", rule.icmp_types);
   match("icmp code", rule.icmp_codes);
@@ -74,27 +82,41 @@ std::string flow_route(const FlowRule& rule) {
                             std::bit_cast<std::uint32_t>(*rule.bytes_per_s));
 }
 
+/// Of the session that carries that family if it is the second, and of what is the family's alone.
+std::string name_in(Families family, const config::Neighbour& neighbour) {
+  return protocol_name(neighbour) + (family == kIpv6 ? "_ipv6" : "");
+}
+
 /// A table for one neighbour alone.
-std::string flow_table(const config::Neighbour& neighbour, const std::vector<FlowRule>& rules) {
-  std::string text = fmt::format("\nflow4 table t{0};\nprotocol static s{0} {{\n  flow4 {{ table t{0}; }};\n",
-                                 protocol_name(neighbour));
-  for (const FlowRule& rule : rules) text += flow_route(rule);
+std::string flow_table(const config::Neighbour& neighbour, Families family,
+                       const std::vector<FlowRule>& rules) {
+  std::string text = fmt::format("\n{1} table t{0};\nprotocol static s{0} {{\n  {1} {{ table t{0}; }};\n",
+                                 name_in(family, neighbour), flowspec_of(family));
+  for (const FlowRule& rule : rules) {
+    if (family_of(rule.destination.address()) == family) text += flow_route(rule);
+  }
   return text + "}\n";
 }
 
 // The rules are for this link, and our other links to the same network have other rates. So they stay at the
 // neighbour's router (NO_ADVERTISE) or, if that is a distant one, within its network (NO_EXPORT).
-std::string flow_channel(const config::Neighbour& neighbour) {
+std::string flow_channel(const config::Neighbour& neighbour, Families family) {
   if (neighbour.bgp.flowspec_rules == 0) return "";
   return fmt::format(
-      "  flow4 {{\n    table t{};\n    import none;\n"
+      "  {} {{\n    table t{};\n    import none;\n"
       "    export filter {{ bgp_community.add((65535, {})); accept; }};\n  }};\n",
-      protocol_name(neighbour), neighbour.bgp.multihop > 1 ? 0xff01 : 0xff02);
+      flowspec_of(family), name_in(family, neighbour), neighbour.bgp.multihop > 1 ? 0xff01 : 0xff02);
 }
 
-// Graceful restart is off because a neighbour must drop our routes as soon as a session ends. Over IPv6
-// the next hop is the session's own address if the neighbour takes that (RFC 8950), and else the interface's
-// IPv4 address.
+// The next hop of the other family's prefixes is the interface's address in that family. But for IPv4 it is
+// the session's own IPv6 address, if the neighbour takes that (RFC 8950).
+std::string unicast_channel(const config::Neighbour& session, Families family, const std::string& filter) {
+  return fmt::format("  {} {{\n    extended next hop {};\n    import none;\n    export {};\n  }};\n",
+                     name_of_family(family), family == kIpv4 && !session.address.is_v4() ? "on" : "off",
+                     filter);
+}
+
+// Graceful restart is off because a neighbour must drop our routes as soon as a session ends.
 constexpr std::string_view kSession = R"(
 protocol bgp {name} {{
   local {local} as {asn};
@@ -105,12 +127,7 @@ protocol bgp {name} {{
   connect delay time 1;
   connect retry time 2;
   error wait time 1, 4;
-{options}{flowspec}  ipv4 {{
-    extended next hop {over_ipv6};
-    import none;
-    export {filter};
-  }};
-}}
+{options}{channels}}}
 )";
 
 }  // namespace
@@ -137,6 +154,17 @@ std::string protocol_name(const config::Neighbour& neighbour) {
   return fmt::format("to_{}_{:08x}", readable, static_cast<std::uint32_t>(stable_hash(neighbour.name)));
 }
 
+std::vector<Protocol> protocols_for(const config::Neighbour& neighbour, Families announced) {
+  if (!neighbour.second_address) return {{protocol_name(neighbour), neighbour, announced}};
+  std::vector<Protocol> protocols;
+  for (config::Neighbour& session : neighbour.sessions()) {
+    const Families family = family_of(session.address);
+    if ((announced & family) != 0)
+      protocols.push_back({name_in(family, neighbour), std::move(session), family});
+  }
+  return protocols;
+}
+
 std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
                         const Passwords& passwords, const Announcements& announcements,
                         const FiltersByNeighbour& filters) {
@@ -148,26 +176,36 @@ std::string bird_config(const config::MeshConfig& mesh, const config::Machine& s
   if (std::ranges::any_of(site.neighbours, [](const auto& neighbour) { return neighbour.bgp.bfd; })) {
     text += "protocol bfd {}\n";
   }
-  text += static_routes(mesh.prefixes);
+  const Families announced = families_of(mesh.prefixes);
+  for (const Families family : kFamilies) {
+    if ((announced & family) != 0) text += static_routes(mesh.prefixes, family);
+  }
   for (const auto& neighbour : site.neighbours) {
     const auto found = announcements.find(neighbour.name);
     const Announcement announcement = found == announcements.end() ? Announcement{} : found->second;
     const config::Asn asn = neighbour.bgp.local_asn.value_or(mesh.asn);
+    std::vector<FlowRule> rules;
     if (neighbour.bgp.flowspec_rules > 0) {
       UpstreamFilter filter =
           filters.contains(neighbour.name) ? filters.at(neighbour.name) : UpstreamFilter{};
       // Without a route through this link, a policer could only catch what is on its way to other sites.
       if (!announcement.announced) filter.rest_bps.reset();
-      text += flow_table(neighbour, flow_rules(mesh, *mesh.find_site(site.site), neighbour, filter));
+      rules = flow_rules(mesh, *mesh.find_site(site.site), neighbour, filter);
     }
-    text +=
-        fmt::format(kSession, fmt::arg("name", protocol_name(neighbour)),
-                    fmt::arg("local", neighbour.local_address.to_string()), fmt::arg("asn", asn),
-                    fmt::arg("remote", neighbour.address.to_string()), fmt::arg("remote_asn", neighbour.asn),
-                    fmt::arg("options", session_options(neighbour, passwords)),
-                    fmt::arg("flowspec", flow_channel(neighbour)),
-                    fmt::arg("over_ipv6", neighbour.address.is_v4() ? "off" : "on"),
-                    fmt::arg("filter", export_filter(neighbour.bgp, asn, announcement)));
+    for (const auto& [name, session, families] : protocols_for(neighbour, announced)) {
+      std::string channels;
+      for (const Families family : kFamilies) {
+        if ((families & family) == 0) continue;
+        if (neighbour.bgp.flowspec_rules > 0) text += flow_table(neighbour, family, rules);
+        channels += flow_channel(neighbour, family) +
+                    unicast_channel(session, family, export_filter(neighbour.bgp, asn, announcement));
+      }
+      text += fmt::format(
+          kSession, fmt::arg("name", name), fmt::arg("local", session.local_address.to_string()),
+          fmt::arg("asn", asn), fmt::arg("remote", session.address.to_string()),
+          fmt::arg("remote_asn", neighbour.asn), fmt::arg("options", session_options(neighbour, passwords)),
+          fmt::arg("channels", channels));
+    }
   }
   return text;
 }

@@ -21,6 +21,16 @@ void check_passwords(const config::Machine& site);
 /// The name of a neighbour's session in BIRD.
 std::string protocol_name(const config::Neighbour& neighbour);
 
+/// One BGP session in BIRD.
+struct Protocol {
+  std::string name;
+  config::Neighbour session;
+  Families families = 0;
+};
+
+/// A neighbour with an address in each family has a session for each that is announced.
+std::vector<Protocol> protocols_for(const config::Neighbour& neighbour, Families announced);
+
 std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
                         const Passwords& passwords, const Announcements& announcements,
                         const FiltersByNeighbour& filters = {});

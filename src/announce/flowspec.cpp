@@ -1,10 +1,13 @@
 #include "announce/flowspec.hpp"
 
 #include <fmt/ranges.h>
+#include <netinet/icmp6.h>
 #include <netinet/in.h>
 #include <netinet/ip_icmp.h>
 
 #include <set>
+
+#include "announce/families.hpp"
 
 namespace seawall::announce {
 namespace {
@@ -13,8 +16,8 @@ namespace {
 constexpr int kMaxRulesOfSite = 1500;
 /// Of the link's capacity. A policer below this would be as good as a drop.
 constexpr double kLeastPolicedShare = 0.01;
-/// FRR 8.4 ends the session over a field with many comparisons. It has room for five, and a range takes two.
-constexpr size_t kRangesInRule = 2;
+/// FRR 8.4 ends the session over a field with many comparisons. A range takes two. Ports all count as ranges.
+constexpr size_t kComparisonsInRule = 5;
 /// Of open ports, so that the closed ones between them take four rules at most.
 constexpr size_t kMaxRanges = 7;
 
@@ -55,17 +58,17 @@ std::map<Prefix, Numbers> open_ports(const config::MeshConfig& mesh) {
     const auto is_wider = [&](const Prefix& other) { return other != prefix && other.contains(prefix); };
     if (std::ranges::any_of(mesh.prefixes, is_wider)) continue;
     Numbers& ports = open[prefix];
-    for (const config::Service& service : mesh.services) {
-      if (prefix.contains(service.endpoint.address)) ports.insert(service.endpoint.port);
+    for (const Endpoint& endpoint : mesh.endpoints()) {
+      if (prefix.contains(endpoint.address)) ports.insert(endpoint.port);
     }
   }
   return open;
 }
 
-std::set<Prefix> first_ipv4(const std::vector<Prefix>& prefixes, size_t count) {
+std::set<Prefix> first_of(const std::vector<Prefix>& prefixes, Families families, size_t count) {
   std::set<Prefix> first;
   for (const Prefix& prefix : prefixes) {
-    if (first.size() < count && prefix.address().is_v4()) first.insert(prefix);
+    if (first.size() < count && (family_of(prefix.address()) & families) != 0) first.insert(prefix);
   }
   return first;
 }
@@ -80,10 +83,12 @@ std::string to_string(const Ranges& ranges) {
 }
 
 RuleCounts count_rules(const config::MeshConfig& mesh) {
-  const auto serving =
-      std::ranges::count_if(open_ports(mesh), [](const auto& entry) { return !entry.second.empty(); });
-  const int each = std::max(1, static_cast<int>(serving));
-  return {.junk = static_cast<int>(junk_rules(mesh).size()), .known_client = each, .rest = each};
+  std::map<Families, int> serving;
+  for (const auto& [prefix, ports] : open_ports(mesh))
+    serving[family_of(prefix.address())] += ports.empty() ? 0 : 1;
+  return {.junk = static_cast<int>(junk_rules(mesh).size()),
+          .known_client = std::max({1, serving[kIpv4], serving[kIpv6]}),
+          .rest = std::max(1, serving[kIpv4] + serving[kIpv6])};
 }
 
 int rule_budget(const config::Site& site, const config::Neighbour& neighbour) {
@@ -94,22 +99,31 @@ int rule_budget(const config::Site& site, const config::Neighbour& neighbour) {
 }
 
 std::vector<FlowRule> junk_rules(const config::MeshConfig& mesh) {
-  const Numbers useful = {IPPROTO_ICMP, IPPROTO_TCP};
-  const Ranges icmp = any_of({IPPROTO_ICMP});
   std::vector<FlowRule> rules;
   for (const auto& [prefix, ports] : open_ports(mesh)) {
-    rules.insert(
-        rules.end(),
-        {{.destination = prefix, .protocols = all_but(useful, UINT8_MAX)},
-         // Naming both protocols also sorts this before the policer, which matches a first fragment too.
-         {.destination = prefix, .protocols = any_of(useful), .only_fragments = true},
-         {.destination = prefix, .protocols = icmp, .icmp_types = all_but({ICMP_DEST_UNREACH}, UINT8_MAX)},
-         {.destination = prefix, .protocols = icmp, .icmp_codes = all_but({ICMP_FRAG_NEEDED}, UINT8_MAX)}});
-    for (size_t count = 0; const Range closed : all_but(ports, UINT16_MAX)) {
-      if (count++ % kRangesInRule == 0)
-        rules.push_back({.destination = prefix, .protocols = any_of({IPPROTO_TCP})});
-      rules.back().ports.push_back(closed);
-    }
+    const bool is_v4 = prefix.address().is_v4();
+    const Numbers icmp = {is_v4 ? std::uint16_t{IPPROTO_ICMP} : std::uint16_t{IPPROTO_ICMPV6}};
+    const Numbers useful = {*icmp.begin(), IPPROTO_TCP};
+    const std::uint16_t too_big = is_v4 ? ICMP_DEST_UNREACH : ICMP6_PACKET_TOO_BIG;
+    const auto add = [&](FlowRule rule, Ranges FlowRule::* field, const Ranges& ranges) {
+      rule.destination = prefix;
+      for (size_t used = kComparisonsInRule; const Range range : ranges) {
+        const size_t needed = range.first == range.last && field != &FlowRule::ports ? 1 : 2;
+        used += needed;
+        if (used > kComparisonsInRule) {
+          rules.push_back(rule);
+          used = needed;
+        }
+        (rules.back().*field).push_back(range);
+      }
+    };
+    add({}, &FlowRule::protocols, all_but(useful, UINT8_MAX));
+    // Naming both protocols also sorts this before the policer, which matches a first fragment too.
+    add({.only_fragments = true}, &FlowRule::protocols, any_of(useful));
+    add({.protocols = any_of(icmp)}, &FlowRule::icmp_types, all_but({too_big}, UINT8_MAX));
+    if (is_v4)
+      add({.protocols = any_of(icmp)}, &FlowRule::icmp_codes, all_but({ICMP_FRAG_NEEDED}, UINT8_MAX));
+    add({.protocols = any_of({IPPROTO_TCP})}, &FlowRule::ports, all_but(ports, UINT16_MAX));
   }
   return rules;
 }
@@ -129,14 +143,17 @@ std::vector<FlowRule> flow_rules(const config::MeshConfig& mesh, const config::S
 
   const auto bytes_per_s =
       static_cast<float>(std::max(*filter.rest_bps, kLeastPolicedShare * capacity_bps) / 8);
-  const std::set<Prefix> clients = first_ipv4(filter.known_clients, room / counts.known_client);
+  const std::set<Prefix> clients =
+      first_of(filter.known_clients, families_of(mesh.prefixes), room / counts.known_client);
   const Ranges tcp = any_of({IPPROTO_TCP});
   for (const auto& [prefix, ports] : open_ports(mesh)) {
     if (ports.empty()) continue;
     // The policer sorts last: after these, which have a source, and after the rules that name ports.
-    for (const Prefix& client : clients)
+    for (const Prefix& client : clients) {
+      if (family_of(client.address()) != family_of(prefix.address())) continue;
       rules.push_back(
           {.destination = prefix, .source = client, .protocols = tcp, .bytes_per_s = std::nullopt});
+    }
     rules.push_back({.destination = prefix, .protocols = tcp, .bytes_per_s = bytes_per_s});
   }
   return rules;

@@ -1,4 +1,4 @@
-// Turns an UpstreamFilter into Flowspec rules (RFC 8955).
+// Turns an UpstreamFilter into Flowspec rules (RFC 8955 and RFC 8956).
 //
 // No rule that drops can match a clean packet. So a router that installs only some of them, or applies them
 // in another order than the RFC's, still cannot cut a service off.

@@ -28,6 +28,17 @@ std::uint32_t Graph::intern(Asn asn) {
   return entry->second;
 }
 
+std::uint32_t Graph::add_stub(Asn asn, std::vector<std::uint32_t> providers,
+                              std::vector<std::uint32_t> peers) {
+  const std::uint32_t index = nodes_.size();
+  for (const std::uint32_t provider : providers) nodes_[provider].customers.push_back(index);
+  for (const std::uint32_t peer : peers) nodes_[peer].peers.push_back(index);
+  indexes_.emplace(asn, index);
+  nodes_.push_back({.asn = asn, .providers = std::move(providers), .peers = std::move(peers)});
+  order_.push_back(index);
+  return index;
+}
+
 std::optional<std::uint32_t> Graph::find(Asn asn) const {
   const auto found = indexes_.find(asn);
   return found == indexes_.end() ? std::nullopt : std::optional(found->second);

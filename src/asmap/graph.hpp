@@ -20,6 +20,8 @@ class Graph {
 
   /// The network's index. One that is new is added without links.
   std::uint32_t intern(Asn asn);
+  /// Adds a new network without customers, and returns its index.
+  std::uint32_t add_stub(Asn asn, std::vector<std::uint32_t> providers, std::vector<std::uint32_t> peers);
   [[nodiscard]] std::optional<std::uint32_t> find(Asn asn) const;
 
   [[nodiscard]] size_t size() const { return nodes_.size(); }

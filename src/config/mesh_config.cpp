@@ -18,6 +18,14 @@ std::string_view to_string(Role role) {
   return kNames.at(static_cast<size_t>(role));
 }
 
+std::vector<Neighbour> Neighbour::sessions() const {
+  std::vector<Neighbour> all(second_address ? 2 : 1, *this);
+  for (Neighbour& one : all) one.second_address = one.second_local_address = std::nullopt;
+  all.back().address = second_address.value_or(address);
+  all.back().local_address = second_local_address.value_or(local_address);
+  return all;
+}
+
 std::vector<Endpoint> Service::endpoints() const {
   if (!second_address) return {endpoint};
   return {endpoint, {*second_address, endpoint.port}};

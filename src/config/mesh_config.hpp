@@ -100,6 +100,12 @@ struct Neighbour {
   Relation relation = Relation::transit;
   double capacity_gbps = 0;  ///< The site's own, unless the link is smaller.
   BgpSettings bgp;
+  /// The ends of an IPv6 session beside an IPv4 one. Each then carries the prefixes of its own family.
+  std::optional<IpAddress> second_address;
+  std::optional<IpAddress> second_local_address;
+
+  /// Itself as a neighbour with one session, once for each that it has.
+  [[nodiscard]] std::vector<Neighbour> sessions() const;
 };
 
 /// One host of a site, which runs the daemon with Role::site. A site's only machine has the site's name.

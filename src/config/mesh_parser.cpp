@@ -44,6 +44,18 @@ IpAddress read_session_address(const TomlValue& value) {
   return address;
 }
 
+/// One address of either family, or else the IPv4 one and the IPv6 one.
+std::pair<IpAddress, std::optional<IpAddress>> read_families(
+    const TomlValue& listed, const std::function<IpAddress(const TomlValue&)>& read = read_session_address) {
+  std::vector<IpAddress> addresses;
+  for (const TomlValue& value : listed.list()) addresses.push_back(read(value));
+  std::ranges::sort(addresses);
+  if (addresses.size() == 1) return {addresses[0], std::nullopt};
+  if (addresses.size() != 2 || !addresses[0].is_v4() || addresses[1].is_v4())
+    listed.fail("must be an IPv4 address, an IPv6 one, or one of each");
+  return {addresses[0], addresses[1]};
+}
+
 Location read_location(TomlTable& table) {
   const auto value = table.find("location");
   if (!value) return {};
@@ -152,18 +164,12 @@ class MeshParser {
 
   Service read_service(TomlTable& table) {
     Service service{.name = read_name(table.require("name"))};
-    const TomlValue listed = table.require("address");
-    std::vector<IpAddress> addresses;
-    for (const TomlValue& value : listed.list()) {
-      if (!is_announced(addresses.emplace_back(value.address())))
-        value.fail("must lie within one of the prefixes");
-    }
-    std::ranges::sort(addresses);
-    const bool has_both = addresses.size() == 2 && addresses[0].is_v4() && !addresses[1].is_v4();
-    if (addresses.size() != 1 && !has_both)
-      listed.fail("must be an IPv4 address, an IPv6 one, or one of each");
-    service.endpoint = {addresses[0], 443};
-    if (has_both) service.second_address = addresses[1];
+    std::tie(service.endpoint.address, service.second_address) =
+        read_families(table.require("address"), [this](const TomlValue& value) {
+          if (!is_announced(value.address())) value.fail("must lie within one of the prefixes");
+          return value.address();
+        });
+    service.endpoint.port = 443;
     table.read("port", service.endpoint.port, 1, 65535);
     if (mesh_.services.size() == kMaxServices) table.fail(fmt::format("is limited to {}", kMaxServices));
     read_front(table, service, mesh_.services, folder_);
@@ -242,7 +248,8 @@ class MeshParser {
     neighbour.bgp = read_bgp_settings(table);
     if (neighbour.asn == neighbour.bgp.local_asn.value_or(mesh_.asn))
       table.require("asn").fail("must not be the mesh's own: sessions are eBGP");
-    if (const auto address = table.find("address")) neighbour.address = read_session_address(*address);
+    if (const auto address = table.find("address"))
+      std::tie(neighbour.address, neighbour.second_address) = read_families(*address);
     if (const auto interface = table.find("interface")) neighbour.interface = read_name(*interface, "-_.");
     if (neighbour.bgp.route_server) neighbour.relation = Relation::peer;
     if (const auto relation = table.find("relation")) {
@@ -256,9 +263,11 @@ class MeshParser {
   /// One machine's session, which may take its far address and its interface from the site's `neighbour`.
   static Neighbour read_session(TomlTable& table, Neighbour neighbour) {
     if (table.find("address") || neighbour.address == IpAddress())
-      neighbour.address = read_session_address(table.require("address"));
-    neighbour.local_address = read_session_address(table.require("local_address"));
-    if (neighbour.local_address.is_v4() != neighbour.address.is_v4())
+      std::tie(neighbour.address, neighbour.second_address) = read_families(table.require("address"));
+    std::tie(neighbour.local_address, neighbour.second_local_address) =
+        read_families(table.require("local_address"));
+    if (neighbour.local_address.is_v4() != neighbour.address.is_v4() ||
+        neighbour.second_local_address.has_value() != neighbour.second_address.has_value())
       table.require("local_address").fail("must be of the same family as address");
     if (table.find("interface") || neighbour.interface.empty())
       neighbour.interface = read_name(table.require("interface"), "-_.");
@@ -273,7 +282,9 @@ class MeshParser {
       const Neighbour& own = machine.neighbours.emplace_back(read_session(session, site.neighbours[link]));
       session.finish();
       for (const Machine& other : site.machines) {
-        if (other.neighbours[link].local_address == own.local_address)
+        const Neighbour& theirs = other.neighbours[link];
+        if (theirs.local_address == own.local_address ||
+            (own.second_local_address && theirs.second_local_address == own.second_local_address))
           session.require("local_address").fail(fmt::format("belongs to {} already", other.name));
       }
     }

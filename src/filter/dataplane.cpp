@@ -70,6 +70,10 @@ std::set<std::string> Dataplane::unfiltered() const {
   return parts_->uplinks.unfiltered();
 }
 
+std::optional<Speaker> Dataplane::speaker_of(LinkIndex link) const {
+  return parts_->uplinks.speaker_of(link);
+}
+
 void Dataplane::set_announced(std::set<std::string> neighbours) {
   parts_->uplinks.set_announced(std::move(neighbours));
 }

@@ -44,6 +44,12 @@ struct CleanPacket {
   bool is_from_speaker = false;  ///< The link's BGP speaker brought it, and no other router.
 };
 
+/// A link's BGP speaker, as ARP has found it.
+struct Speaker {
+  std::uint32_t device = 0;  ///< An interface's index.
+  packet::Mac mac{};
+};
+
 class Dataplane {
  public:
   using PacketHandler = std::function<void(const CleanPacket&, Instant now)>;
@@ -63,6 +69,8 @@ class Dataplane {
   void detach();
   /// The neighbours whose interface has lost the filter since attach(), and cannot get it back for now.
   [[nodiscard]] std::set<std::string> unfiltered() const;
+  /// Any thread may ask.
+  [[nodiscard]] std::optional<Speaker> speaker_of(LinkIndex link) const;
   /// Of several route servers on one interface, their members' load counts for the first of these.
   void set_announced(std::set<std::string> neighbours);
   /// Throws Error if reconfigure() could not take all of this.

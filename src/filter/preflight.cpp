@@ -4,6 +4,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <fstream>
 #include <functional>
 #include <set>
 
@@ -179,14 +180,16 @@ void check_uplink(const Device& device, const std::vector<Device>& devices, cons
   }
   for (const auto& neighbour : site.neighbours) {
     if (neighbour.interface != device.name) continue;
-    if (has_local_address(neighbour, device, devices)) {
-      if (device.is_up) check_route(neighbour, out);
-      continue;
+    for (const auto& session : neighbour.sessions()) {
+      if (has_local_address(session, device, devices)) {
+        if (device.is_up) check_route(session, out);
+        continue;
+      }
+      const std::string address = session.local_address.to_string();
+      out.push_back({Level::error, device.name,
+                     fmt::format("it lacks {}, the local address for {}", address, neighbour.name),
+                     fmt::format("ip address add {}/LENGTH dev {}", address, device.name)});
     }
-    const std::string address = neighbour.local_address.to_string();
-    out.push_back({Level::error, device.name,
-                   fmt::format("it lacks {}, the local address for {}", address, neighbour.name),
-                   fmt::format("ip address add {}/LENGTH dev {}", address, device.name)});
   }
   check_mtu(device, out);
   try {
@@ -279,6 +282,11 @@ Findings check_site(const config::MeshConfig& mesh, const config::Machine& site,
     out.push_back({Level::warning, "kernel",
                    "it forwards IPv4, so without the filter it would route the flood back",
                    "sysctl net.ipv4.ip_forward=0"});
+  }
+  if (table_sizes(mesh, site).ipv6 && std::ifstream("/proc/sys/net/ipv6/conf/all/forwarding").get() == '1') {
+    out.push_back({Level::warning, "kernel",
+                   "it forwards IPv6, so without the filter it would route the flood back",
+                   "sysctl net.ipv6.conf.all.forwarding=0"});
   }
   return out;
 }

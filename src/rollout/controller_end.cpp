@@ -18,8 +18,10 @@ Setup make_setup(const config::MeshConfig& mesh) {
   for (const config::Machine* machine : mesh.machines()) {
     setup.sites.push_back(machine->id);
     for (const config::Neighbour& neighbour : machine->neighbours) {
-      protect(neighbour.address);
-      protect(neighbour.local_address);
+      for (const config::Neighbour& session : neighbour.sessions()) {
+        protect(session.address);
+        protect(session.local_address);
+      }
     }
   }
   return setup;

@@ -78,7 +78,9 @@ Backhaul::Backhaul(const config::MeshConfig& mesh, const config::Machine& self) 
       }
     }
   }
-  for (const config::Neighbour& neighbour : site.neighbours) hidden.erase(neighbour.local_address);
+  for (const config::Neighbour& neighbour : site.neighbours) {
+    for (const config::Neighbour& session : neighbour.sessions()) hidden.erase(session.local_address);
+  }
   hidden.erase(site.address);
 }
 
@@ -88,8 +90,10 @@ BackhaulRules make_rules(const Backhaul& backhaul) {
   Interfaces uplinks;
   for (const config::Neighbour& neighbour : backhaul.site.neighbours) {
     uplinks.insert(neighbour.interface);
-    uplinks.merge(Interfaces(holders[neighbour.local_address]));  // which may be a VLAN of that interface
-    elements += element("bgp", neighbour.local_address, " . " + neighbour.address.to_string());
+    for (const config::Neighbour& session : neighbour.sessions()) {
+      uplinks.merge(Interfaces(holders[session.local_address]));  // which may be a VLAN of that interface
+      elements += element("bgp", session.local_address, " . " + session.address.to_string());
+    }
   }
   Interfaces own = holders[backhaul.site.address];
   own.insert("lo");

@@ -3,25 +3,27 @@
 namespace seawall::site {
 
 Forwarding::Forwarding(node::Node& node, filter::Dataplane& dataplane, flows::ArrivalHandler on_arrival)
-    : mesh_(node.mesh()), dataplane_(dataplane) {
+    : mesh_(node.mesh()), config_(node.config()), dataplane_(dataplane) {
   node.lanes().set_packet_lanes(dataplane.queue_count());
   tunnels_.emplace(node.loop(), node.mesh(), node.config(), static_cast<Edge&>(*this), std::move(on_arrival));
   const config::Machine& site = *node.config().find_machine(node.self().id);
-  const auto neighbours = ReplySender::describe(site, std::vector<announce::Session>(site.neighbours.size()));
+  const auto neighbours =
+      ReplySender::describe(node.config(), site, std::vector<announce::Session>(site.neighbours.size()));
   for (size_t index = 0; index < dataplane.queue_count(); ++index)
     threads_.push_back(
         std::make_unique<ForwardingThread>(node, index, dataplane, *tunnels_, routers_, neighbours));
 }
 
 void Forwarding::update(const config::Machine& site, const std::vector<announce::Session>& sessions) {
-  neighbours_ = ReplySender::describe(site, sessions);
+  neighbours_ = ReplySender::describe(config_, site, sessions);
   for (const auto& thread : threads_) thread->update(*neighbours_);
 }
 
 bool Forwarding::has_next_hop(flows::Link link) const {
   const ReplySender::Neighbour& neighbour = (*neighbours_)[link];
   const auto knows_a_router = [link](const auto& thread) { return thread->has_third_party(link); };
-  return neighbour.is_up && (neighbour.is_next_hop() || std::ranges::any_of(threads_, knows_a_router));
+  return neighbour.carried != 0 &&
+         (neighbour.is_next_hop(neighbour.carried) || std::ranges::any_of(threads_, knows_a_router));
 }
 
 std::vector<flows::Link> Forwarding::dead_ends() const {

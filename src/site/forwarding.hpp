@@ -28,6 +28,7 @@ class Forwarding final : flows::Edge {
   [[nodiscard]] bool has_next_hop(flows::Link link) const;
 
   const mesh::Mesh& mesh_;
+  const config::MeshConfig& config_;
   filter::Dataplane& dataplane_;
   std::optional<std::vector<ReplySender::Neighbour>> neighbours_;  // from the first update on
   std::optional<flows::SiteEnd> tunnels_;

@@ -9,7 +9,7 @@ ForwardingThread::ForwardingThread(node::Node& node, size_t index, filter::Datap
                                    std::vector<ReplySender::Neighbour> neighbours)
     : loop_(std::make_unique<Loop>(1)),
       lane_(*loop_, node.lanes().open_lane(mesh::packet_lane(index))),
-      replies_(*loop_, routers, std::move(neighbours)),
+      replies_(*loop_, dataplane, routers, std::move(neighbours)),
       forwarder_(tunnels.add_forwarder(lane_.mesh(), std::bind_front(&ReplySender::send, &replies_))),
       queue_(dataplane.on_packet(index, *loop_, [this](const filter::CleanPacket& packet, Instant now) {
         lane_.mesh().refresh();

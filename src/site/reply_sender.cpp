@@ -8,39 +8,53 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "packet/packet.hpp"
 
 namespace seawall::site {
 namespace {
 
 constexpr size_t kBatch = 64;
 
-UniqueFd open_for_replies(int family, int protocol) {
-  UniqueFd socket(check_errno(::socket(family, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol),
+UniqueFd open_for_replies(int family, int protocol, int type = SOCK_RAW) {
+  UniqueFd socket(check_errno(::socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, protocol),
                               "open a raw socket for replies (it needs CAP_NET_RAW)"));
   const int buffer_bytes = 8 << 20;
   ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUFFORCE, &buffer_bytes, sizeof buffer_bytes);
   return socket;
 }
 
+bool is_ipv6(ByteView ip) {
+  return ip[0] >> 4 == 6;
+}
+
 }  // namespace
 
-std::vector<ReplySender::Neighbour> ReplySender::describe(const config::Machine& site,
+std::vector<ReplySender::Neighbour> ReplySender::describe(const config::MeshConfig& mesh,
+                                                          const config::Machine& site,
                                                           const std::vector<announce::Session>& sessions) {
   std::vector<Neighbour> neighbours;
   for (size_t link = 0; link < site.neighbours.size(); ++link) {
     const config::Neighbour& neighbour = site.neighbours[link];
-    neighbours.push_back({neighbour.address, neighbour.relation == config::Relation::transit,
-                          neighbour.bgp.route_server, sessions[link].established});
+    const announce::Session& session = sessions[link];
+    const announce::Families carried =
+        session.established ? announce::families_of(mesh.prefixes) & ~session.lacking : 0;
+    neighbours.push_back({neighbour.address, neighbour.second_address,
+                          neighbour.relation == config::Relation::transit, neighbour.bgp.route_server,
+                          carried});
   }
   return neighbours;
 }
 
-ReplySender::ReplySender(Loop& loop, SharedRouters& routers, std::vector<Neighbour> neighbours)
+ReplySender::ReplySender(Loop& loop, const filter::Dataplane& dataplane, SharedRouters& routers,
+                         std::vector<Neighbour> neighbours)
     : loop_(loop),
+      dataplane_(dataplane),
       routers_(routers),
       ip_socket_(open_for_replies(AF_INET, IPPROTO_RAW)),
       frame_socket_(open_for_replies(AF_PACKET, 0)),
-      neighbours_(std::move(neighbours)) {}
+      link_socket_(open_for_replies(AF_PACKET, 0, SOCK_DGRAM)) {
+  update(std::move(neighbours));
+}
 
 void ReplySender::update(std::vector<Neighbour> neighbours) {
   if (!std::ranges::equal(neighbours_, neighbours, {}, &Neighbour::address, &Neighbour::address)) {
@@ -48,6 +62,11 @@ void ReplySender::update(std::vector<Neighbour> neighbours) {
     std::ranges::fill(has_third_party_, false);
   }
   neighbours_ = std::move(neighbours);
+  const auto is_reached_by_ipv6 = [](const Neighbour& one) {
+    return one.carried != 0 && !one.second_address.value_or(one.address).is_v4();
+  };
+  if (!ipv6_socket_ && std::ranges::any_of(neighbours_, is_reached_by_ipv6))
+    ipv6_socket_ = open_for_replies(AF_INET6, IPPROTO_RAW);
 }
 
 void ReplySender::note(const filter::CleanPacket& packet, Instant now) {
@@ -63,7 +82,7 @@ void ReplySender::note(const filter::CleanPacket& packet, Instant now) {
 
 void ReplySender::take_shared_routers() {
   for (size_t link = 0; link < neighbours_.size(); ++link) {
-    if (neighbours_[link].is_next_hop()) continue;
+    if (neighbours_[link].is_next_hop(neighbours_[link].carried)) continue;
     if (const auto path = routers_.find(neighbours_[link].address)) paths_.set_latest(link, *path);
   }
 }
@@ -76,30 +95,35 @@ void ReplySender::send(ByteView ip, flows::Link link) {
       turn_.reset();
     }));
   }
-  const std::uint32_t client = reinterpret_cast<const packet::Ipv4Header*>(ip.data())->destination;
-  if (link < neighbours_.size() && neighbours_[link].is_up) {
+  const auto parsed = packet::parse_ip(ip);
+  if (!parsed) return;
+  const packet::Address& client = parsed->ip.destination;
+  const announce::Families family = client.is_v4() ? announce::kIpv4 : announce::kIpv6;
+  if (link < neighbours_.size() && (neighbours_[link].carried & family) != 0) {
     const Neighbour& neighbour = neighbours_[link];
     if (const ReturnPaths::Path* path = paths_.find(client, link)) return send_by(*path, ip);
-    if (neighbour.is_next_hop() && paths_.latest(link) == nullptr) return send_to_speaker(link, ip);
+    if (neighbour.is_next_hop(family) && paths_.latest(link) == nullptr) return send_to_speaker(link, ip);
   }
   if (std::exchange(took_shared_, *turn_) != *turn_) take_shared_routers();
-  link = default_link();
+  link = default_link(family);
   const ReturnPaths::Path* path = paths_.find(client, link);
   if (path == nullptr) path = paths_.latest(link);
   path != nullptr ? send_by(*path, ip) : send_to_speaker(link, ip);
 }
 
-flows::Link ReplySender::default_link() const {
+flows::Link ReplySender::default_link(announce::Families family) const {
   return std::ranges::max(std::views::iota(size_t{0}, neighbours_.size()), {}, [&](size_t link) {
     const Neighbour& neighbour = neighbours_[link];
     const bool has_third_party = paths_.latest(link) != nullptr;
-    return std::tuple(neighbour.address.is_v4() || has_third_party, neighbour.is_transit, neighbour.is_up,
-                      !neighbour.is_route_server, !has_third_party);
+    return std::tuple(neighbour.address.is_v4() || family == announce::kIpv6 || has_third_party,
+                      neighbour.is_transit, (neighbour.carried & family) != 0, !neighbour.is_route_server,
+                      !has_third_party);
   });
 }
 
 void ReplySender::send_to_speaker(flows::Link link, ByteView ip) {
   if (const ReturnPaths::Path* path = paths_.to_speaker(link, *turn_)) return send_by(*path, ip);
+  if (is_ipv6(ip)) return send_ipv6_to_speaker(link, ip);
   const IpAddress& next_hop = neighbours_[link].address;
   if (!next_hop.is_v4()) return;
   flush();
@@ -108,9 +132,28 @@ void ReplySender::send_to_speaker(flows::Link link, ByteView ip) {
   ::sendto(ip_socket_.get(), ip.data(), ip.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
 }
 
+void ReplySender::send_ipv6_to_speaker(flows::Link link, ByteView ip) {
+  flush();
+  const IpAddress next_hop = neighbours_[link].second_address.value_or(neighbours_[link].address);
+  if (!next_hop.is_v4()) {
+    sockaddr_in6 to = {.sin6_family = AF_INET6};
+    std::ranges::copy(next_hop.bytes(), to.sin6_addr.s6_addr);
+    ::sendto(ipv6_socket_.get(), ip.data(), ip.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  } else if (const std::optional<filter::Speaker> speaker = dataplane_.speaker_of(link)) {
+    sockaddr_ll to = {.sll_family = AF_PACKET,
+                      .sll_protocol = htons(packet::kEtherIpv6),
+                      .sll_ifindex = static_cast<int>(speaker->device),
+                      .sll_halen = sizeof speaker->mac};
+    std::ranges::copy(speaker->mac.bytes, to.sll_addr);
+    ::sendto(link_socket_.get(), ip.data(), ip.size(), 0, reinterpret_cast<const sockaddr*>(&to), sizeof to);
+  }
+}
+
 void ReplySender::send_by(const ReturnPaths::Path& path, ByteView ip) {
   queued_.push_back({path.interface, frames_.size(), path.size + ip.size()});
   frames_.insert(frames_.end(), path.header.begin(), path.header.begin() + path.size);
+  reinterpret_cast<packet::Be16&>(frames_[frames_.size() - sizeof(packet::Be16)]) =
+      is_ipv6(ip) ? packet::kEtherIpv6 : packet::kEtherIpv4;
   frames_.insert(frames_.end(), ip.begin(), ip.end());
   if (queued_.size() == kBatch) flush();
 }

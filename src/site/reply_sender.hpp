@@ -15,18 +15,22 @@ class ReplySender {
  public:
   struct Neighbour {
     IpAddress address;
+    std::optional<IpAddress> second_address;
     bool is_transit = false;
     bool is_route_server = false;
-    bool is_up = false;
+    announce::Families carried = 0;  ///< By the sessions that are up.
 
     /// Otherwise only a client's packet shows where replies must go.
-    [[nodiscard]] bool is_next_hop() const { return address.is_v4() && !is_route_server; }
+    [[nodiscard]] bool is_next_hop(announce::Families families) const {
+      return (address.is_v4() || families == announce::kIpv6) && !is_route_server;
+    }
   };
   /// By link.
-  static std::vector<Neighbour> describe(const config::Machine& site,
+  static std::vector<Neighbour> describe(const config::MeshConfig& mesh, const config::Machine& site,
                                          const std::vector<announce::Session>& sessions);
 
-  ReplySender(Loop& loop, SharedRouters& routers, std::vector<Neighbour> neighbours);
+  ReplySender(Loop& loop, const filter::Dataplane& dataplane, SharedRouters& routers,
+              std::vector<Neighbour> neighbours);
 
   /// Call when the neighbours, or the state of their sessions, have changed.
   void update(std::vector<Neighbour> neighbours);
@@ -49,17 +53,21 @@ class ReplySender {
 
   void take_shared_routers();
   /// The link that is likeliest to reach any client.
-  [[nodiscard]] flows::Link default_link() const;
+  [[nodiscard]] flows::Link default_link(announce::Families family) const;
   void send_to_speaker(flows::Link link, ByteView ip);
+  void send_ipv6_to_speaker(flows::Link link, ByteView ip);
   void send_by(const ReturnPaths::Path& path, ByteView ip);
   void flush();
 
   Loop& loop_;
+  const filter::Dataplane& dataplane_;
   SharedRouters& routers_;
   std::array<Instant, filter::kMaxNeighbours + 1> next_shared_{};
   Instant took_shared_;  // the last turn in which it did
   UniqueFd ip_socket_;
+  UniqueFd ipv6_socket_;  // once a neighbour has an IPv6 address, since a host may lack that family
   UniqueFd frame_socket_;
+  UniqueFd link_socket_;  // for which the kernel writes the Ethernet header
   std::vector<Neighbour> neighbours_;
   ReturnPaths paths_;
   std::array<std::atomic<bool>, filter::kMaxNeighbours + 1> has_third_party_;

@@ -7,6 +7,11 @@ namespace {
 
 constexpr size_t kClientsInAGeneration = 200'000;
 
+std::uint64_t key_of(const packet::Address& client) {
+  const packet::Address network = client.network(32, 48);
+  return network.high | network.low;
+}
+
 ReturnPaths::Path path_back(const filter::CleanPacket& packet) {
   ReturnPaths::Path path{packet.interface, static_cast<std::uint8_t>(packet.header.size())};
   std::ranges::copy(packet.header, path.header.begin());
@@ -20,7 +25,7 @@ ReturnPaths::Path path_back(const filter::CleanPacket& packet) {
 void ReturnPaths::note(const filter::CleanPacket& packet, Instant now) {
   if (packet.interface == 0) return;
   if (packet.verdict == filter::Verdict::too_big) return;  // some router's, by a way of its own
-  const std::pair key(packet.flow.client.v4(), packet.link);
+  const std::pair key(key_of(packet.flow.client), packet.link);
   if (packet.is_from_speaker) {
     speakers_[packet.link] = {path_back(packet), now};
     if (!newer_.empty()) newer_.erase(key);
@@ -32,9 +37,9 @@ void ReturnPaths::note(const filter::CleanPacket& packet, Instant now) {
   newer_.insert_or_assign(key, path);
 }
 
-const ReturnPaths::Path* ReturnPaths::find(std::uint32_t client, filter::LinkIndex link) const {
+const ReturnPaths::Path* ReturnPaths::find(const packet::Address& client, filter::LinkIndex link) const {
   for (const Paths* paths : {&newer_, &older_}) {
-    if (const auto found = paths->find({client, link}); found != paths->end()) return &found->second;
+    if (const auto found = paths->find({key_of(client), link}); found != paths->end()) return &found->second;
   }
   return nullptr;
 }

@@ -1,6 +1,6 @@
 // The Ethernet headers that replies need. A reply goes to the router that brought the request, as the
 // filter's SYN-ACK did. Mostly that is the link's BGP speaker. It is another behind a route server, a speaker
-// some hops away, or a session over IPv6, and then it is remembered for each client.
+// some hops away, or a session over IPv6, and then it is remembered for each client, or IPv6 /48.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -14,14 +14,15 @@ class ReturnPaths {
   struct Path {
     std::uint32_t interface = 0;
     std::uint8_t size = 0;
-    std::array<std::uint8_t, 22> header{};  ///< Ethernet and up to two VLAN tags, as a reply needs them.
+    std::array<std::uint8_t, 22>
+        header{};  ///< Ethernet and up to two VLAN tags, as a reply needs them but for the last type.
   };
 
   void note(const filter::CleanPacket& packet, Instant now);
   /// For a packet that another thread has carried.
   void set_latest(filter::LinkIndex link, const Path& path) { latest_[link] = path; }
   /// Null if the link's speaker carried this client, or it has not been seen there lately.
-  [[nodiscard]] const Path* find(std::uint32_t client, filter::LinkIndex link) const;
+  [[nodiscard]] const Path* find(const packet::Address& client, filter::LinkIndex link) const;
   /// Null unless the link's speaker has brought a packet within the last second, so a router that has been
   /// replaced is not written to for long.
   [[nodiscard]] const Path* to_speaker(filter::LinkIndex link, Instant now) const;
@@ -29,7 +30,7 @@ class ReturnPaths {
   [[nodiscard]] const Path* latest(filter::LinkIndex link) const;
 
  private:
-  using Paths = absl::flat_hash_map<std::pair<std::uint32_t, filter::LinkIndex>, Path>;
+  using Paths = absl::flat_hash_map<std::pair<std::uint64_t, filter::LinkIndex>, Path>;
 
   struct Speaker {
     Path path;

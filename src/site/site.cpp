@@ -91,7 +91,8 @@ class Site {
                   carrier_.tunnels().prefer_gateways(std::move(gateways));
                 },
             .share = [this](size_t machines) { carrier_.dataplane().share_limits(machines); },
-            .filter = std::bind_front(&announce::Announcer::set_filters, &announcer_)};
+            .filter = std::bind_front(&announce::Announcer::set_filters, &announcer_),
+            .lacking = [this](size_t link) { return announcer_.sessions()[link].lacking; }};
   }
 
   /// Until when the process that has the traffic can serve. A successor does not know that at first.
@@ -252,11 +253,14 @@ class Site {
     node_.add_status("bgp", [this] {
       http::Json sessions = http::Json::array();
       for (const announce::Session& session : announcer_.sessions()) {
-        sessions.push_back({{"neighbour", session.neighbour},
-                            {"established", session.established},
-                            {"exporting", session.exporting},
-                            {"flowspec_rules", session.flow_rules},
-                            {"detail", session.detail}});
+        sessions.push_back(
+            {{"neighbour", session.neighbour},
+             {"established", session.established},
+             {"exporting", session.exporting},
+             {"lacks",
+              session.lacking == 0 ? http::Json() : http::Json(announce::name_of_family(session.lacking))},
+             {"flowspec_rules", session.flow_rules},
+             {"detail", session.detail}});
       }
       return http::Json{{"run", run_name()},
                         {"may_announce", holding_},
@@ -272,6 +276,9 @@ class Site {
                       labels);
         metrics.gauge("bgp_announcing", "Whether the neighbour has our prefixes.", session.exporting ? 1 : 0,
                       labels);
+        metrics.gauge("bgp_family_missing",
+                      "Whether the neighbour can be told of only one of our two families.",
+                      session.lacking != 0 ? 1 : 0, labels);
         metrics.gauge("bgp_flowspec_rules", "Flowspec rules that the neighbour has.", session.flow_rules,
                       labels);
       }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "announce/families.hpp"
 #include "announce/flowspec.hpp"
 #include "config/mesh_config.hpp"
 

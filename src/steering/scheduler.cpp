@@ -110,7 +110,8 @@ bool Scheduler::has_up_to_date_transit(Instant now) const {
   for (size_t link = 0; link < orders.size(); ++link) {
     if (!lacking_gateway(layout_->links[link].site).empty()) orders[link] = ExportAction::withdraw;
   }
-  return sure_transits(std::move(orders), now) > 0;
+  return std::ranges::any_of(
+      announce::kFamilies, [&](announce::Families family) { return sure_transits(orders, family, now) > 0; });
 }
 
 void Scheduler::presume_alive(SiteIndex site, Instant at) {
@@ -258,18 +259,19 @@ std::optional<Goal> Scheduler::goal_due(Instant now) const {
   return std::nullopt;
 }
 
-/// Failures or drains have left too few transits announced, and the plan holds back others.
-bool Scheduler::lacks_routes(Instant now) const {
-  ExportActions most = state_.orders(*layout_);
-  const size_t have = sure_transits(most, now);
+bool Scheduler::lacks_routes(Instant now, size_t enough) const {
+  const ExportActions orders = state_.orders(*layout_);
+  ExportActions most = orders;
   for (size_t link = 0; link < most.size(); ++link) {
     if (!state_.pins[link] && !state_.drained[layout_->links[link].site]) most[link] = ExportAction::announce;
   }
-  return have < std::min<size_t>(2, sure_transits(most, now));
+  return std::ranges::any_of(announce::kFamilies, [&](announce::Families family) {
+    return sure_transits(orders, family, now) < std::min(enough, sure_transits(most, family, now));
+  });
 }
 
 bool Scheduler::is_black_hole(Instant now) const {
-  return sure_transits(state_.orders(*layout_), now) == 0 && lacks_routes(now);
+  return lacks_routes(now, 1);
 }
 
 /// For a planner that may not act, and so cannot choose among them. Pins and drains still hold.
@@ -285,10 +287,12 @@ void Scheduler::announce_every_transit(Instant now) {
 
 /// Sites may have failed while the plan was being made.
 bool Scheduler::takes_needed_transit(const Proposal& proposal, Instant now) const {
-  ExportActions orders = state_.orders(*layout_);
-  const size_t before = sure_transits(orders, now);
+  const ExportActions before = state_.orders(*layout_);
+  ExportActions orders = before;
   for (const ActionChange& change : proposal.changes) orders[change.link] = change.to;
-  return sure_transits(orders, now) < std::min<size_t>(2, before);
+  return std::ranges::any_of(announce::kFamilies, [&](announce::Families family) {
+    return sure_transits(orders, family, now) < std::min<size_t>(2, sure_transits(before, family, now));
+  });
 }
 
 void Scheduler::adopt(const Proposal& proposal, Instant now) {
@@ -474,13 +478,24 @@ void Scheduler::obey(State next, const std::string& cause, bool force, Instant n
       decision.changes.push_back(
           by_name({static_cast<LinkIndex>(link), before[link], after[link], cause}, *layout_));
   }
+  const auto has_transit = [&](const ExportActions& orders) {
+    announce::Families families = 0;
+    for (const announce::Families family : announce::kFamilies)
+      families |= sure_transits(orders, family, now) > 0 ? family : 0;
+    return families;
+  };
+  const announce::Families had = has_transit(before);
+  const announce::Families left = has_transit(after);
   // While none is sure, any may be the last. An import must still work, since sites may start after it.
-  const bool takes_one =
-      sure_transits(before, now) > 0 ||
-      (cause != "import" && layout_->sites_with_transit(after) < layout_->sites_with_transit(before));
-  if (!force && sure_transits(after, now) == 0 && takes_one) {
+  const bool takes_one = had != 0 || (cause != "import" && layout_->sites_with_transit(after) <
+                                                               layout_->sites_with_transit(before));
+  if (!force && left == 0 && takes_one) {
     throw InputError(
         "no transit would be left with an announcement, so most of the internet would have no route");
+  }
+  if (!force && (had & ~left) != 0) {
+    throw InputError("no transit would be left with our {} prefixes, since the others do not take them",
+                     (had & ~left) == announce::kIpv4 ? "IPv4" : "IPv6");
   }
   state_ = std::move(next);
   if (is_informed()) state_.history.record(heard, now);
@@ -526,9 +541,15 @@ bool Scheduler::is_out_of_touch(SiteIndex site, Instant now) const {
   return is_alive(site, now) && (!heard_[site].at || now - *heard_[site].at >= kOutOfTouchAfter);
 }
 
-size_t Scheduler::sure_transits(ExportActions orders, Instant now) const {
+announce::Families Scheduler::lacking_on(LinkIndex link) const {
+  const SiteIndex site = layout_->links[link].site;
+  return heard_[site].report.lacking_on(link - layout_->sites[site].links.front());
+}
+
+size_t Scheduler::sure_transits(ExportActions orders, announce::Families family, Instant now) const {
   for (size_t link = 0; link < orders.size(); ++link) {
-    if (!is_usable(link, now) || is_out_of_touch(layout_->links[link].site, now))
+    if (!is_usable(link, now) || is_out_of_touch(layout_->links[link].site, now) ||
+        (lacking_on(link) & family) != 0)
       orders[link] = ExportAction::withdraw;
   }
   return layout_->sites_with_transit(orders);
@@ -549,6 +570,7 @@ Situation Scheduler::situation(Goal goal, Instant now) const {
     const SiteIndex site = layout_->links[link].site;
     situation.fixed.push_back(state_.pins[link] || state_.drained[site] || !is_usable(link, now) ||
                               is_out_of_touch(site, now));
+    situation.lacking.push_back(lacking_on(link));
   }
   if (goal == Goal::shape) {
     // Later rounds are for mending what the first got wrong, not for starting again.

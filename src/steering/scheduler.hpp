@@ -23,6 +23,12 @@ struct SiteReport {
   std::string lacking_gateway;       ///< One that runs, if the site's config lacks it.
   bool is_silent = false;            ///< It cannot announce yet, or has been told not to.
   std::set<std::uint32_t> gateways;  ///< The ids of those in its config. Empty if it does not tell.
+  std::map<size_t, announce::Families> lacking;  ///< By neighbour: what a usable one does not hear of.
+
+  [[nodiscard]] announce::Families lacking_on(size_t neighbour) const {
+    const auto found = lacking.find(neighbour);
+    return found == lacking.end() ? 0 : found->second;
+  }
 };
 
 /// The drains and pins that a site has last been told of.
@@ -102,8 +108,9 @@ class Scheduler {
   [[nodiscard]] bool is_alive(SiteIndex site, Instant now) const;
   /// Presumed alive for so long without a report that orders may not reach it either.
   [[nodiscard]] bool is_out_of_touch(SiteIndex site, Instant now) const;
-  /// How many sites would surely announce to a transit under those orders.
-  [[nodiscard]] size_t sure_transits(ExportActions orders, Instant now) const;
+  [[nodiscard]] announce::Families lacking_on(LinkIndex link) const;
+  /// How many sites would surely announce that family to a transit under those orders.
+  [[nodiscard]] size_t sure_transits(ExportActions orders, announce::Families family, Instant now) const;
 
   /// What neighbours hold: the orders, but for links that are down.
   [[nodiscard]] ExportActions announced(Instant now) const;
@@ -114,8 +121,9 @@ class Scheduler {
   void forget_shifted_load();
   void wear_on(Instant now);
   [[nodiscard]] std::optional<Goal> goal_due(Instant now) const;
-  [[nodiscard]] bool lacks_routes(Instant now) const;
-  /// No transit has a route, and the plan holds one back.
+  /// Fewer than `enough` sites announce some family to a transit, and the plan holds back others.
+  [[nodiscard]] bool lacks_routes(Instant now, size_t enough = 2) const;
+  /// No transit has a route in some family, and the plan holds one back.
   [[nodiscard]] bool is_black_hole(Instant now) const;
   void announce_every_transit(Instant now);
   [[nodiscard]] bool takes_needed_transit(const Proposal& proposal, Instant now) const;

@@ -171,6 +171,77 @@ TEST_F(AskingForFilters, StillAnnouncesToANeighbourThatTakesNone) {
   EXPECT_EQ(announcer->sessions()[0].flow_rules, 0);
 }
 
+TEST_F(AskingForFilters, FrrReadsBackTheRulesForIpv6) {
+  config.prefixes.push_back(*Prefix::parse("2001:db8:ffff::/48"));
+  config.services[0].second_address = IpAddress::parse("2001:db8:ffff::1");
+  settings().flowspec_rules = 14;
+  const test::Frr frr(neighbour.outside);
+  start_announcer({});
+  hold();
+  announcer->set_filters(
+      {{kOddName, {true, {*Prefix::parse("240.1.0.0/16"), *Prefix::parse("3fff:1::/32")}, 8e8}}});
+  ASSERT_TRUE(eventually([&] { return frr.rules().size() == 7 && frr.rules("ipv6").size() == 7; }))
+      << frr.ask("show bgp ipv6 flowspec detail");
+  EXPECT_THAT(frr.rules("ipv6"), testing::Each(HasSubstr("2001:db8:ffff::/48")));
+  EXPECT_THAT(frr.rules("ipv6"), testing::Contains(HasSubstr("3fff:1::/32")));
+  EXPECT_THAT(frr.rules("ipv6"), testing::Contains(HasSubstr("ICMP Type >= 0 , <= 1 , >= 3 , <= 255")));
+  EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].flow_rules == 14; }));
+}
+
+class AnnouncingBothFamilies : public Announcing {
+ protected:
+  static constexpr const char* kIpv6Channel = "ipv6 { import all; export none; };";
+
+  AnnouncingBothFamilies() { config.prefixes.push_back(*Prefix::parse("2001:db8:ffff::/48")); }
+
+  void number_link() {
+    neighbour.site.configure({"address add 2001:db8:1::2/64 dev uplink nodad"});
+    neighbour.outside.configure({"address add 2001:db8:1::1/64 dev downlink nodad"});
+  }
+  const Session& session() { return announcer->sessions()[0]; }
+  bool has_ipv6_route() { return neighbour.routes().find("2001:db8:ffff::/48") != std::string::npos; }
+};
+
+TEST_F(AnnouncingBothFamilies, OneSessionCarriesBothAndBothLapse) {
+  number_link();
+  start(kIpv6Channel);
+  hold();
+  ASSERT_TRUE(eventually([&] { return neighbour.has_route() && has_ipv6_route() && session().exporting; }));
+  EXPECT_THAT(neighbour.routes(), HasSubstr("next_hop: 2001:db8:1::2"));
+  EXPECT_EQ(session().lacking, 0);
+  announcer->hold_until({});
+  ASSERT_TRUE(eventually([&] { return announcer->withdrawn(); }));
+  EXPECT_TRUE(eventually([&] { return !neighbour.has_route() && !has_ipv6_route(); }));
+}
+
+TEST_F(AnnouncingBothFamilies, ANeighbourThatTakesOnlyIpv4GetsThat) {
+  number_link();
+  start();
+  hold();
+  ASSERT_TRUE(eventually([&] { return neighbour.has_route() && session().exporting; }));
+  EXPECT_EQ(session().lacking, kIpv6);
+  EXPECT_THAT(session().detail, HasSubstr("takes no IPv6"));
+}
+
+TEST_F(AnnouncingBothFamilies, EachHasItsOwnSessionIfTheNeighbourHasTwoAddresses) {
+  number_link();
+  config::Neighbour& configured = config.sites[0].machines[0].neighbours[0];
+  configured.second_address = IpAddress::parse("2001:db8:1::1");
+  configured.second_local_address = IpAddress::parse("2001:db8:1::2");
+  start(std::string("} protocol bgp second { local as 64600; passive; neighbor 2001:db8:1::2 as 64512; ") +
+        kIpv6Channel);
+  hold();
+  ASSERT_TRUE(
+      eventually([&] { return neighbour.has_route() && has_ipv6_route() && session().lacking == 0; }));
+  announcer->set({{kOddName, {.announced = false}}});
+  EXPECT_TRUE(eventually([&] { return !neighbour.has_route() && !has_ipv6_route(); }));
+
+  announcer->set({});
+  EXPECT_THAT(neighbour.ask("disable site"), HasSubstr("disabled"));
+  EXPECT_TRUE(
+      eventually([&] { return has_ipv6_route() && session().lacking == kIpv4 && session().exporting; }));
+}
+
 TEST_F(Announcing, LapsesWithoutAnyHelpFromTheDaemon) {
   start();
   hold();

@@ -17,6 +17,8 @@ class Frr {
  neighbor 198.18.0.2 passive
  address-family ipv4 flowspec
   neighbor 198.18.0.2 activate
+ address-family ipv6 flowspec
+  neighbor 198.18.0.2 activate
 )");
     host.visit([&] {
       bgpd_.emplace(Command{{"/usr/lib/frr/bgpd", "--no_zebra", "--skip_runas", "--vty_port", "0",
@@ -32,9 +34,9 @@ class Frr {
   }
 
   /// Each as FRR words it, on one line.
-  [[nodiscard]] std::vector<std::string> rules() const {
+  [[nodiscard]] std::vector<std::string> rules(const std::string& family = "ipv4") const {
     std::vector<std::string> rules;
-    std::istringstream words(ask("show bgp ipv4 flowspec detail"));
+    std::istringstream words(ask("show bgp " + family + " flowspec detail"));
     bool in_rule = false;
     for (std::string word; words >> word;) {
       if (word == "Destination" && !std::exchange(in_rule, true)) rules.emplace_back();

@@ -21,6 +21,17 @@ TEST(MeshParser, ReadsTheExampleAndFillsInDefaults) {
   EXPECT_EQ(mesh.users.at(0).role, Role::writer);
 }
 
+TEST(MeshParser, ANeighbourMayHaveASessionInEachFamily) {
+  const std::string text =
+      absl::StrReplaceAll(example(), {{R"("198.18.1.1")", R"(["2001:db8::1", "198.18.1.1"])"},
+                                      {R"("198.18.1.2")", R"(["198.18.1.2", "2001:db8::2"])"}});
+  const auto sessions = parse_mesh_config(text, "mesh.toml").sites[0].machines[0].neighbours[0].sessions();
+  ASSERT_EQ(sessions.size(), 2);
+  EXPECT_EQ(sessions[0].address.to_string(), "198.18.1.1");
+  EXPECT_EQ(sessions[1].address.to_string(), "2001:db8::1");
+  EXPECT_EQ(sessions[1].local_address.to_string(), "2001:db8::2");
+}
+
 TEST(MeshParser, ReadsAFileSavedOnWindows) {
   EXPECT_EQ(parse_mesh_config("\xef\xbb\xbf" + example("\n", "\r\n"), "mesh.toml").members().size(), 5);
 }
@@ -50,6 +61,9 @@ TEST(MeshParser, NamesTheLineAndTheCause) {
            {"198.18.1.1", "fe80::1", "site.neighbour.address must not lie in fe80::/10"},
            {"198.18.1.2", "::", "site.neighbour.local_address must not lie in ::/128"},
            {"198.18.1.2", "2001:db8::2", "site.neighbour.local_address must be of the same family"},
+           {R"("198.18.1.1")", R"(["198.18.1.1", "2001:db8::1"])",
+            "local_address must be of the same family"},
+           {R"("198.18.1.1")", R"(["198.18.1.1", "198.18.1.3"])", "an IPv6 one, or one of each"},
            {"{ payments", "{ billing", "origin.applications needs the key payments"},
            {"key = ", "# ", "service needs the key key"}}) {
     const std::string text = example(from, to);

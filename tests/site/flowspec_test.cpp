@@ -1,6 +1,7 @@
 #include "announce/flowspec.hpp"
 
-#include <gtest/gtest.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 namespace seawall::announce {
 namespace {
@@ -111,6 +112,25 @@ TEST(FlowRules, CloseEveryPortBetweenTheServices) {
   ASSERT_EQ(rules.size(), 6);
   EXPECT_EQ(to_string(rules[4].ports), "0..79, 81");
   EXPECT_EQ(to_string(rules[5].ports), "84..65535");
+}
+
+TEST(FlowRules, KeepEachFamilyToItsOwnPrefixesAndItsOwnIcmp) {
+  config::MeshConfig mesh{.prefixes = {*Prefix::parse("203.0.113.0/24"), *Prefix::parse("2001:db8::/48")}};
+  mesh.services = {
+      {.endpoint = *Endpoint::parse("203.0.113.1:443"), .second_address = IpAddress::parse("2001:db8::1")}};
+  const RuleCounts counts = count_rules(mesh);
+  EXPECT_EQ(counts, (RuleCounts{.junk = 10, .known_client = 1, .rest = 2}));
+  const config::Site site{.capacity_gbps = 10, .neighbours = {{.bgp = {.flowspec_rules = 14}}}};
+  const std::vector clients = {*Prefix::parse("3fff::/32"), *Prefix::parse("1.0.0.0/8"),
+                               *Prefix::parse("2.0.0.0/8")};
+  std::vector<std::string> ipv6;
+  for (const FlowRule& rule : flow_rules(mesh, site, site.neighbours[0], {true, clients, 1e9})) {
+    if (rule.destination.address().is_v4()) continue;
+    ipv6.push_back(fmt::format("{}|{}|{}|{}", rule.source ? rule.source->to_string() : "",
+                               to_string(rule.protocols), to_string(rule.icmp_types), to_string(rule.ports)));
+  }
+  EXPECT_THAT(ipv6, testing::ElementsAre("|0..5, 7..57||", "|59..255||", "|6, 58||", "|58|0..1, 3..255|",
+                                         "|6||0..442, 444..65535", "3fff::/32|6||", "|6||"));
 }
 
 TEST(FlowRules, TakeAsManyAsThePlannerIsTold) {

@@ -177,6 +177,36 @@ TEST(Prepends, AreHeededIfClientsLeaveForAShorterLinkAndNotIfTheyStay) {
   EXPECT_EQ(verdicts({{0, 0, 2}, {1, 1, 2}}, {{0, 1, 1}}), Verdicts(2));
 }
 
+TEST(Worlds, RouteANetworksTwoFamiliesWhereEachArrives) {
+  const auto layout = std::make_shared<Layout>(small_mesh(2));
+  const ExportActions plain(4);
+  // AS 10 is a stub of both our transits, and AS 1 is one of those.
+  const auto atlas = std::make_shared<Atlas>(Atlas{asmap::Graph({{1, 10}, {2, 10}})});
+  const std::map<std::string, std::pair<asmap::Asn, LinkIndex>> arriving = {{"240.0.0.0/16", {10, 0}},
+                                                                            {"3fff:10::/32", {10, 3}},
+                                                                            {"241.0.0.0/16", {1, 0}},
+                                                                            {"3fff:1::/32", {1, 0}}};
+  Situation situation{
+      .layout = layout, .atlas = atlas, .now = kNow, .history = History(plain, kNow - 1h), .start = plain};
+  std::vector<Arrivals> arrivals;
+  for (const auto& [text, where] : arriving) {
+    atlas->prefixes.add(*Prefix::parse(text), where.first);
+    arrivals.push_back({atlas->source_of(Prefix::parse(text)->address()), where.second, 10});
+  }
+  situation.clients.record(arrivals, situation.history, kNow, 30s, false);
+
+  Worlds worlds = sketch_worlds(situation);
+  fit_routes(worlds, situation);
+  const Routes routes(worlds.graph, plain);
+  size_t seen = 0;
+  for (const Sender& sender : worlds.senders) {
+    if (sender.seen == nullptr) continue;
+    ++seen;
+    EXPECT_FALSE(any_lane(routes[sender.node].link != every_lane(sender.seen->sightings.back().link)));
+  }
+  EXPECT_EQ(seen, arriving.size());
+}
+
 TEST(LoadLog, TellsAFloodThatMovesFromOneThatPulsesOrFollowsRoutes) {
   const auto is_moving = [](auto loads_at) {
     LoadLog log;

@@ -449,6 +449,46 @@ TEST_F(SchedulerTest, AnnouncesWhatThePlanHeldBackWhenOtherSitesFail) {
   EXPECT_TRUE(layout->has_transit(1, orders()));
 }
 
+class OnlyS1CarriesIpv6 : public SchedulerTest {
+ protected:
+  OnlyS1CarriesIpv6() {
+    adjust = [this](SiteIndex site, SiteReport& report) {
+      if (site != 1 && !(site == 2 && so_does_s2))
+        report.lacking = {{0, announce::kIpv6}, {1, announce::kIpv6}};
+    };
+    run_for(2s);
+  }
+
+  bool so_does_s2 = false;
+};
+
+TEST_F(OnlyS1CarriesIpv6, SoItCannotBeDrainedUnlessForced) {
+  EXPECT_THAT([&] { scheduler->drain({1}, true, false, now); },
+              testing::ThrowsMessage<InputError>(HasSubstr("IPv6")));
+  scheduler->drain({2}, true, false, now);
+  scheduler->drain({1}, true, true, now);
+  EXPECT_THROW(scheduler->drain({0}, true, false, now), InputError);
+}
+
+TEST_F(OnlyS1CarriesIpv6, SoItIsAnnouncedAgainWhenS2LosesThatFamily) {
+  const nlohmann::json plan{{"format", 1}, {"plan", {{"s1/a", "withdraw"}, {"s1/b", "withdraw"}}}};
+  for (const Mode mode : {Mode::automatic, Mode::frozen}) {
+    State state(*layout, now);
+    state.shaping_tries_left = 0;
+    take_over(std::move(state));
+    scheduler->set_mode(Mode::frozen);
+    so_does_s2 = true;
+    run_for(60s);
+    scheduler->import(read_exported_plan(plan, *layout, now), now);
+    run_for(20s);
+    ASSERT_FALSE(layout->has_transit(1, orders()));
+    scheduler->set_mode(mode);
+    so_does_s2 = false;
+    run_for(6s);
+    EXPECT_TRUE(layout->has_transit(1, orders()));
+  }
+}
+
 TEST_F(SchedulerTest, ASiteThatIsOnlyOutOfTouchStillAnnouncesAndItsFloodIsNotOver) {
   gbps_at_s0 = 18;
   run_for(5s);

@@ -107,18 +107,18 @@ packet::Mac Interface::mac() const {
   return mac;
 }
 
-std::map<IpAddress, packet::Mac> Interface::arp_table() {
-  std::map<IpAddress, packet::Mac> macs;
+std::map<IpAddress, ArpEntry> Interface::arp_table() {
+  std::map<IpAddress, ArpEntry> macs;
   // Not SIOCGARP, which may wait for the kernel's routing lock for so long that the daemon counts as frozen.
   std::ifstream table("/proc/thread-self/net/arp");
   for (std::string row; std::getline(table, row);) {
-    std::string address, type, hardware;
+    std::string address, type, hardware, mask, device;
     unsigned flags = 0;
-    std::istringstream(row) >> address >> type >> std::hex >> flags >> hardware;
+    std::istringstream(row) >> address >> type >> std::hex >> flags >> hardware >> mask >> device;
     const auto ip = IpAddress::parse(address);
     ether_addr parsed{};
     if ((flags & ATF_COM) != 0 && ip && ::ether_aton_r(hardware.c_str(), &parsed) != nullptr)
-      macs.emplace(*ip, std::bit_cast<packet::Mac>(parsed));
+      macs.emplace(*ip, ArpEntry{std::bit_cast<packet::Mac>(parsed), device});
   }
   return macs;
 }

@@ -23,6 +23,11 @@ struct AttachedProgram {
   XdpMode mode = XdpMode::native;
 };
 
+struct ArpEntry {
+  packet::Mac mac;
+  std::string device;
+};
+
 class Interface {
  public:
   /// Throws Error if there is none of that name.
@@ -46,7 +51,7 @@ class Interface {
   /// All zeroes if the interface has gone.
   [[nodiscard]] packet::Mac mac() const;
   /// The kernel's ARP table, for all devices: a neighbour may be on a VLAN of the filtered one.
-  static std::map<IpAddress, packet::Mac> arp_table();
+  static std::map<IpAddress, ArpEntry> arp_table();
 
  private:
   [[nodiscard]] int swap_program(int from, int to, XdpMode mode) const;

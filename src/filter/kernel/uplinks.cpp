@@ -190,7 +190,8 @@ void Uplinks::identify_links() {
     by_interface[neighbour.interface].push_back(link);
     const auto mac = arp_table.find(neighbour.address);
     ends_[link].interface = uplinks_.at(neighbour.interface).interface.index();
-    ends_[link].mac = mac == arp_table.end() ? 0 : as_number(mac->second);
+    ends_[link].mac = mac == arp_table.end() ? 0 : as_number(mac->second.mac);
+    ends_[link].device = mac == arp_table.end() ? 0 : ::if_nametoindex(mac->second.device.c_str());
   }
   ends_[neighbours_.size()].interface = 0;
   Links links = {.other = static_cast<uint32_t>(neighbours_.size())};
@@ -219,6 +220,13 @@ bool Uplinks::is_from_neighbour(uint32_t link, ByteView frame) const {
   const auto& header = *reinterpret_cast<const packet::EthernetHeader*>(frame.data());
   const uint64_t mac = ends_[link].mac;
   return mac != 0 && mac == as_number(header.source);
+}
+
+std::optional<Speaker> Uplinks::speaker_of(uint32_t link) const {
+  const uint64_t mac = ends_[link].mac;
+  Speaker speaker{.device = ends_[link].device};
+  std::memcpy(speaker.mac.bytes, &mac, sizeof(speaker.mac.bytes));
+  return mac == 0 ? std::nullopt : std::optional(speaker);
 }
 
 std::map<std::string, XdpMode> Uplinks::modes() const {

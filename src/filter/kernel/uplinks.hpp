@@ -10,6 +10,7 @@
 #include "base/thread_pool.hpp"
 #include "config/mesh_config.hpp"
 #include "filter/core/layout.hpp"
+#include "filter/dataplane.hpp"
 #include "filter/kernel/interface.hpp"
 
 namespace seawall::filter {
@@ -31,10 +32,11 @@ class Uplinks {
   void set_announced(std::set<std::string> neighbours) { announced_ = std::move(neighbours); }
 
   [[nodiscard]] const std::vector<config::Neighbour>& neighbours() const { return neighbours_; }
-  /// Any thread may call this and the next. Zero if the link is no neighbour's.
+  /// Any thread may call this and the next two. Zero if the link is no neighbour's.
   [[nodiscard]] uint32_t interface_of(uint32_t link) const { return ends_[link].interface; }
   /// Whether the link's BGP speaker sent the frame itself.
   [[nodiscard]] bool is_from_neighbour(uint32_t link, ByteView frame) const;
+  [[nodiscard]] std::optional<Speaker> speaker_of(uint32_t link) const;
   /// The neighbours whose interface should have the filter, and has not.
   [[nodiscard]] std::set<std::string> unfiltered() const;
   /// Of the interfaces that the filter is attached to, by name.
@@ -50,7 +52,8 @@ class Uplinks {
   /// Other threads read these.
   struct Ends {
     std::atomic<uint32_t> interface = 0;
-    std::atomic<uint64_t> mac = 0;  // The neighbour's, if it is an IPv4 one on this wire.
+    std::atomic<uint64_t> mac = 0;     // The neighbour's, if it is an IPv4 one on this wire.
+    std::atomic<uint32_t> device = 0;  // Where that was learnt, which may be a VLAN of the interface.
   };
 
   void attach(Uplink& uplink);

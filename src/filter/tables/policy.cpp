@@ -39,7 +39,9 @@ Masked<uint64_t> masked_network(const Prefix& prefix) {
 std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config::Machine& site) {
   std::vector<Prefix> sources;
   const auto add = [&](const IpAddress& address) { sources.emplace_back(address, address.bit_count()); };
-  for (const auto& neighbour : site.neighbours) add(neighbour.address);
+  for (const auto& neighbour : site.neighbours) {
+    for (const auto& session : neighbour.sessions()) add(session.address);
+  }
   for (const auto& origin : mesh.origins) {
     for (const auto& gateway : origin.gateways) add(gateway.address);
   }

@@ -35,6 +35,7 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
         plausible(reported.junk_packets_per_s(), kMaxOverload * limits.capacity_pps),
         plausible(reported.clean_bits_per_s(), bits_per_s)};
     read.usable[named - limits.links.begin()] = reported.usable();
+    if (reported.lacking() != 0) read.lacking[named - limits.links.begin()] = reported.lacking();
     for (const std::string& client : reported.clients()) {
       if (read.arrivals.size() < kMaxClients)
         read.arrivals.push_back({atlas.source_of(unpack_client(client)), *named, count});

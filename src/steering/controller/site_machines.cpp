@@ -83,7 +83,10 @@ SiteReport SiteMachines::sum(const MachineNames& drained, Instant now) const {
     if (!is_drained) add_gateways(whole, *report);
     for (size_t link = 0; link < links; ++link) {
       whole.loads[link] += report->loads[link];
-      if (report->usable[link] && !is_drained) whole.usable[link] = true;
+      if (!report->usable[link] || is_drained) continue;
+      // The link carries a family while any machine does.
+      whole.lacking[link] = report->lacking_on(link) & (whole.usable[link] ? whole.lacking[link] : ~0);
+      whole.usable[link] = true;
     }
   }
   // A site with none in service announces nothing, and is forecast as it will be when they are all back.

@@ -8,13 +8,14 @@ namespace seawall::steering {
 
 /// How far a set of actions is past each limit, the gravest first. Failures and pins can put the start there.
 struct Breach {
-  int missing_transit_sites = 0;
+  std::array<int, 2> missing_transit_sites{};  ///< In each of announce::kFamilies.
   int excess_dark_sites = 0;
   std::int64_t excess_dark_bps = 0;
 
   [[nodiscard]] bool any() const { return *this != Breach{}; }
   [[nodiscard]] bool is_worse_in_any(const Breach& other) const {
-    return missing_transit_sites > other.missing_transit_sites ||
+    return missing_transit_sites[0] > other.missing_transit_sites[0] ||
+           missing_transit_sites[1] > other.missing_transit_sites[1] ||
            excess_dark_sites > other.excess_dark_sites || excess_dark_bps > other.excess_dark_bps;
   }
   auto operator<=>(const Breach&) const = default;
@@ -32,6 +33,7 @@ class Limits {
  private:
   void count(SiteIndex site, const ExportActions& actions, int sign);
 
+  const Situation& situation_;
   const Layout& layout_;
   Breach balance_;  // Negative where there is room.
 };

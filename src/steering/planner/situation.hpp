@@ -43,7 +43,25 @@ struct Situation {
   std::vector<bool> fixed;    ///< By link: pinned, drained or down.
   double change_penalty = 1;  ///< Multiplies the price of a change, and the gain that a plan must promise.
   std::uint64_t seed = 0;
-  std::vector<Relief> reliefs;  ///< By link. Empty if there are none.
+  std::vector<Relief> reliefs;              ///< By link. Empty if there are none.
+  std::vector<announce::Families> lacking;  ///< By link: what its neighbour does not hear of. May be empty.
+
+  [[nodiscard]] bool carries(LinkIndex link, announce::Families any_of) const {
+    return lacking.empty() || (any_of & ~lacking[link]) != 0;
+  }
+  /// Whether the site announces that family to a transit.
+  [[nodiscard]] bool has_transit(SiteIndex site, announce::Families family,
+                                 const ExportActions& actions) const {
+    return std::ranges::any_of(layout->sites[site].links, [&](LinkIndex link) {
+      return layout->links[link].transit && actions[link] != ExportAction::withdraw && carries(link, family);
+    });
+  }
+  [[nodiscard]] int sites_with_transit(announce::Families family, const ExportActions& actions) const {
+    int count = 0;
+    for (size_t site = 0; site < layout->sites.size(); ++site)
+      count += has_transit(site, family, actions) ? 1 : 0;
+    return count;
+  }
 };
 
 /// What to expect once routes have settled.

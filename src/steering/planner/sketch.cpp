@@ -36,10 +36,22 @@ struct Census {
     for (const Layout::Link& link : situation.layout->links) graph.intern(link.asn);
     asmap::Asn spare_asn = UINT32_MAX;
     for (const auto& [source, network] : situation.clients.networks) {
-      const std::uint32_t index = graph.intern(source <= UINT32_MAX ? source : --spare_asn);
+      const std::uint32_t index = source >= kIpv6OfNetwork
+                                      ? add_ipv6_of(source - kIpv6OfNetwork, --spare_asn, *situation.layout)
+                                      : graph.intern(source <= UINT32_MAX ? source : --spare_asn);
       seen[index] = &network;
       for (const Sighting& sighting : network.sightings) hints.emplace_back(index, sighting.link);
     }
+  }
+
+  /// A network's IPv6 is a sender of its own, so that fitting can route the two families apart. It has the
+  /// links of a stub, and is the customer of any other network.
+  std::uint32_t add_ipv6_of(asmap::Asn asn, asmap::Asn spare_asn, const Layout& layout) {
+    const std::uint32_t network = graph.intern(asn);
+    const bool is_stub =
+        graph[network].customers.empty() && std::ranges::count(layout.links, asn, &Layout::Link::asn) == 0;
+    return is_stub ? graph.add_stub(spare_asn, graph[network].providers, graph[network].peers)
+                   : graph.add_stub(spare_asn, {network}, {});
   }
 
   asmap::Graph graph;

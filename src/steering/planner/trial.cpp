@@ -14,11 +14,14 @@ Trial::Trial(std::span<const Worlds> worlds, const Situation& situation)
 /// has a route is one that may be damped better than none.
 void Trial::price_actions() {
   const double base = cost_of_change(situation_.goal, trouble()) * situation_.change_penalty;
-  const bool is_unreachable = layout_.sites_with_transit(actions_) == 0;
+  announce::Families unreachable = 0;
+  for (const announce::Families family : announce::kFamilies)
+    unreachable |= situation_.sites_with_transit(family, actions_) == 0 ? family : 0;
   for (size_t link = 0; link < actions_.size(); ++link) {
     const FlapPenalty& penalty = situation_.history.penalties[link];
     const double points = std::min(penalty.at(situation_.now).cisco, FlapPenalty::kSuppressAbove.cisco);
-    const bool is_needed = is_unreachable && layout_.links[link].transit;
+    const bool is_needed =
+        unreachable != 0 && situation_.carries(link, unreachable) && layout_.links[link].transit;
     std::array<float, kActionCount>& prices = prices_.emplace_back();
     for (size_t action = 0; action < prices.size(); ++action) {
       if (actions_[link] == static_cast<ExportAction>(action)) continue;

@@ -235,8 +235,9 @@ void SiteEnd::listen_for_sflow() {
   sflow_watch_.reset();
   sflow_socket_.reset();
   try {
-    const bool is_all_v4 =
-        std::ranges::all_of(self().neighbours, &IpAddress::is_v4, &config::Neighbour::address);
+    const bool is_all_v4 = std::ranges::all_of(self().neighbours, [](const config::Neighbour& one) {
+      return one.address.is_v4() && !one.second_address;
+    });
     sflow_socket_.emplace(
         Endpoint{*IpAddress::parse(is_all_v4 ? "0.0.0.0" : "::"), node_.config().steering.sflow_port});
     sflow_watch_.emplace(node_.loop(), sflow_socket_->fd(),
@@ -248,7 +249,9 @@ void SiteEnd::listen_for_sflow() {
 
 void SiteEnd::take_sflow(const Endpoint& from, ByteView datagram) {
   const std::vector<config::Neighbour>& neighbours = self().neighbours;
-  const auto neighbour = std::ranges::find(neighbours, from.address, &config::Neighbour::address);
+  const auto neighbour = std::ranges::find_if(neighbours, [&](const config::Neighbour& one) {
+    return one.address == from.address || one.second_address == from.address;
+  });
   if (neighbour == neighbours.end()) return;
   for (const Sent& port : parse_sflow(datagram)) {
     meter_.on_neighbour_counters(neighbour - neighbours.begin(), port, Clock::now());
@@ -274,8 +277,11 @@ void SiteEnd::send_reports() {
 wire::Report SiteEnd::report() const {
   wire::Report report = report_loads(site(), loads_);
   const std::vector<bool> usable = hooks_.usable();
-  for (size_t index = 0; index < std::min(loads_.size(), usable.size()); ++index)
-    report.mutable_links(static_cast<int>(index))->set_usable(usable[index]);
+  for (size_t index = 0; index < std::min(loads_.size(), usable.size()); ++index) {
+    wire::Report::Link& link = *report.mutable_links(static_cast<int>(index));
+    link.set_usable(usable[index]);
+    link.set_lacking(hooks_.lacking(index));
+  }
   for (const auto& [client, link] : sampled_)
     report.mutable_links(static_cast<int>(link))->add_clients(pack_client(client));
   report.set_arrivals_per_client(static_cast<float>(arrivals_) /

@@ -33,6 +33,8 @@ class SiteEnd {
     std::function<void(size_t machines)> share = [](size_t) {};
     /// What the leader would have each neighbour filter. It may repeat itself.
     std::function<void(announce::FiltersByNeighbour)> filter = [](const auto&) {};
+    /// The family, if any, of which a usable neighbour would hear nothing.
+    std::function<announce::Families(size_t link)> lacking = [](size_t) { return 0; };
   };
 
   /// `inherited` is what a predecessor announced. It stands until orders come.
