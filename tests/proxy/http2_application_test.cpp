@@ -199,6 +199,17 @@ TEST_F(Http2Applications, OnlyGoawayIsBelievedOfARequestThatMayHaveArrivedWithou
   EXPECT_EQ(requests, 2);
 }
 
+TEST_F(Http2Applications, ANewConnectionThatIsGoingAwayAlreadyIsReplaced) {
+  application.handle_raw([this](Peer& peer) {
+    if (requests++ == 0) {
+      peer.send(frame(NGHTTP2_SETTINGS, 0, 0) + Script::goaway(0));
+      peer.read_to_end();
+    }
+    for (Script script(peer); script.read();) script.send(script.paid());
+  });
+  EXPECT_EQ(pay(), "200 paid");
+}
+
 TEST_F(Http2Applications, OneThatIsAlwaysTurnedAwayIsRefusedAsNotRun) {
   serve([](Script& script) { script.send(script.reset(NGHTTP2_REFUSED_STREAM)); });
   EXPECT_EQ(pay(), "503 no_application");

@@ -122,7 +122,7 @@ Task<bool> Http2Transport::open(Fiber& fiber, Instant deadline) {
     const Io result = fetch();
     if (result > Io::blocked || (result == Io::blocked && !co_await fiber.wait(deadline))) co_return false;
   }
-  co_return takes_requests();
+  co_return true;
 }
 
 Io Http2Transport::flush() {
