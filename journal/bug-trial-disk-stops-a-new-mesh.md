@@ -6,4 +6,6 @@
 
 **Fix.** A voter names its roster's ledger, and says nothing until it has a roster. It casts no vote before that either.
 
+**Since then** such a mesh [waits for the operator's word](founding.md#a-mesh-that-has-lost-its-profiles), and says so. No range counts as lost.
+
 **Test.** `test_a_new_mesh_takes_keys_on_a_disk_that_a_trial_has_left`.

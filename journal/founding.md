@@ -41,9 +41,33 @@ when no node has a roster. A store from `--force-store`, or from a disk of anoth
 The term alone would not do: a replaced store that resumes later takes a higher one from the clock. Orders now name their founding, and a site keeps the latest pair
 of founding and term on its disk. If a forced store is thrown away after a site has heard it, that site says so in `status`, and forcing the remaining store mends it.
 
+## A mesh that has lost its profiles
+
+The operator loses the folder, runs `init` into a new one, and founds what looks like a new mesh. It has a new `ledger.key`, so no old key can be found.
+
+**If the gateways' disks survive,** they hold keys that this secret does not open. Gateways used to take those for a trial's, and ran every retry again. The two cases look the same, so the choice is which one pays:
+
+| Option | After a lost folder | After a trial on the same disks |
+| --- | --- | --- |
+| Ignore another ledger's keys | Every retry is charged again | Works at once |
+| Compare service names or addresses | Misses a service that was renamed in the rebuild. Keys are stored as digests, so it needs a new record too | A trial mostly has the same names |
+| **Refuse until they expire** | Nothing runs twice | 503 for keyed requests, with the reason in `status`, until the operator runs `force-keys` or empties the disks |
+
+The last is built, by deleting the exception from the test that an upgrade already makes.
+
+**If no disk survives,** nothing can help. The files, the disks, the commands and the retry are then byte for byte those of a first installation and its first payment, which must run.
+Three ways round that were weighed, and none built:
+
+- Refusing keys for a retention after every founding leaves each new mesh without payments for an hour. Its operator would force it, and so would the script that rebuilds a lost one.
+- The service's certificate may be older than the mesh, but so it is for any service that moves behind Seawall.
+- Only the application still knows the keys, and no standard lets a proxy ask it.
+
+The same holds when every disk goes back to a snapshot: the mesh's whole state is that of a mesh that was switched off at that moment, and later on again. A clock shows that time has passed, but not that anything ran.
+Refusing keys after every full stop would turn each power cut into an hour's outage.
+
 ## Left
 
-- A snapshot of the operator's file system from before the founding brings the permit back, and `init` into an empty folder makes a new one. The snapshot matters only if every node's disk is lost too. After a new `init`, the controllers' disks are enough, since the gateways take their own for another mesh's (`lost_its_profiles_too`).
+- A snapshot of the operator's file system from before the founding brings the permit back, and `init` into an empty folder makes a new one. Either matters only if every gateway's disk is lost too; see below.
 - Nodes that all come back from snapshots need no founding, and nothing shows that they are old. Gateways on snapshots, with all other disks blank, are [refused](bug-blank-keepers-vouch-for-a-snapshot.md).
 - A lone controller that has lost its disk now leads nothing until the operator acts. Running sites and gateways go on serving.
 

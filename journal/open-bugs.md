@@ -6,7 +6,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 | Part | Bug |
 | --- | --- |
-| Keys | A retry runs again if every disk is lost and the operator [founds the mesh as a new one](founding.md), after `init` into an empty folder or from an early snapshot of their own files |
+| Keys | A retry runs again if every disk is lost and the operator [founds the mesh as a new one](founding.md) from an early snapshot of their own files |
 | Keys | A retry runs again if containers or virtual machines that make a majority are restored together, if a lone gateway is restored with every node that knew of its later keys, or if an upgrade from before 0.3.0 both replaces `ledger.key` and adds another mesh's disk |
 | Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bug-chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
 | Applications | If servers of different kinds answer at one address at once, [the trial](trial-of-unread-bodies.md) may see only the sound one. A payment behind an unread body can then get the other's error |

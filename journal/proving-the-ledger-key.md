@@ -19,4 +19,4 @@ until they expire, which keeps a log from emptying. A voter now also goes by whe
 
 **Cost.** A new mesh takes keys one roster later, and a mesh that gains its first keyed service needs a leading controller for it. A restart during the wait may lengthen it.
 
-**Left.** A gateway whose disk holds another ledger's keys is still believed, or a machine from a trial would stop a new mesh.
+**Another mesh's keys** were at first believed, so that a machine from a trial would not stop a new mesh. That [charged twice](founding.md#a-mesh-that-has-lost-its-profiles), and the exception is gone.

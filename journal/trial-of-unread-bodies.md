@@ -55,6 +55,10 @@ Of 60 payments behind unread bodies, 7 got a 400, 414, 501 or 502, all of them b
 So a 5xx no longer passes, even from a sound server, and the guesses apply again after a pass. Only 402 and 422 keep their connection, since they judge the body.
 A server of another name behind such a proxy is still trusted wrongly if it closes after the trial's 404, and says 2xx, 402 or 422 without reading.
 
+What is left cannot be seen from outside. A sound server behind such a proxy gives the same bytes to every trial that we may send, since a trial must not reach a real handler.
+The only cure is never to reuse a connection after a body. A payment would then cost a new connection, and at 120,000 a second [the ports run out](connections-to-applications.md).
+The payment is not charged, and `ledger resolve KEY not-run` frees its key.
+
 ## Not changed
 
 A 5xx still ends its connection, since a server may close after a handler's crash without saying so. So does a 204 without a length of 0, behind which some servers let a handler write a body.

@@ -16,6 +16,7 @@ constexpr Duration kDownPatience = 60s;
 struct Up : Launch {
   bool play = false;
   double hours = 12;
+  std::uint16_t application_port = 0;
 };
 
 run::LabOptions options_for(Up up) {
@@ -83,6 +84,7 @@ int bring_up(const Up& up) {
   run::LabOptions options = options_for(up);
   // The lab outlives the caller, so it must hold none of its files.
   ::close_range(STDERR_FILENO + 1, ~0U, 0);
+  if (up.application_port != 0) options.own_application = run::OwnApplication::find(up.application_port);
   const UniqueFd output(check_errno(::memfd_create("output", MFD_CLOEXEC), "hold the lab's output"));
   const UniqueFd ready(check_errno(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "make an eventfd"));
   sigset_t interrupts;
@@ -122,7 +124,14 @@ void add_up(CLI::App& app) {
   start.add_option("FILE", up->file, "A scenario that gives the mesh and its internet; without one, 8 sites");
   up->add_options(start);
   add_lab_option(start, up->lab);
-  start.add_flag("--play", up->play, "Also run the scenario's clients, rule changes, attacks and events");
+  CLI::Option* play =
+      start.add_flag("--play", up->play, "Also run the scenario's clients, rule changes, attacks and events");
+  start
+      .add_option("--application", up->application_port,
+                  "Protect your own HTTP server, at this port of 127.0.0.1")
+      ->type_name("PORT")
+      ->check(CLI::Range(1, 65535))
+      ->excludes(play);
   start.add_option("--out", up->out, "Keep the logs here; otherwise they go with the lab");
   start.add_option("--hours", up->hours, "When it ends by itself")
       ->check(CLI::Range(0.001, 720.0))

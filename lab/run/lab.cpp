@@ -15,7 +15,15 @@ constexpr Duration kClientPatience = 300s;
 constexpr Duration kModelPatience = 120s;
 
 std::vector<world::Settings> mesh_settings(const LabOptions& options) {
-  return {{Steersman::settings()}, world::scaled_limits(options.scale), options.settings};
+  const char* for_tracing = options.own_application ? "gateway.access_log = 'access.log'" : "";
+  return {{Steersman::settings()}, world::scaled_limits(options.scale), {for_tracing}, options.settings};
+}
+
+traffic::Stage stage_for(world::World& world, const LabOptions& options) {
+  traffic::Stage stage = stage_of(world, options.out);
+  if (!options.own_application) return stage;
+  for (traffic::OriginStage& origin : stage.origins) origin.network_namespace.clear();
+  return stage;
 }
 
 std::unique_ptr<Trunk> make_trunk(LabOptions& options, const world::Layout& layout,
@@ -74,13 +82,14 @@ Lab::Lab(LabOptions options)
       world_(layout_, population_, recorder_, prepare_nodes(), taps(),
              trunk_ ? trunk_->ends() : world::TrunkEnds()),
       traffic_(std::make_unique<traffic::Traffic>(options_.scenario, options_.scale, population_,
-                                                  stage_of(world_, options_.out), recorder_)),
+                                                  stage_for(world_, options_), recorder_)),
       director_(world_, *traffic_, recorder_, narrator()),
       watchdog_(world_, *traffic_, recorder_, narrator()),
       control_(loop_, [this](const Json& question, auto respond) { answer(question, respond); }) {
   tapped_ = traffic_.get();
   if (!options_.rejoins) recorder_.add(setup_of(layout_, to_string(options_.policy)));
   options_.dashboard.serve(loop_, [this] { return running_controller(world_); });
+  if (options_.own_application) options_.own_application->serve(loop_, world_);
   if (trunk_) trunk_->connect(world_);
 }
 

@@ -7,6 +7,7 @@
 
 #include "lab/run/control.hpp"
 #include "lab/run/dashboard_door.hpp"
+#include "lab/run/own_application.hpp"
 #include "lab/run/progress.hpp"
 #include "lab/run/steersman.hpp"
 #include "lab/run/trunk/trunk.hpp"
@@ -27,6 +28,7 @@ struct LabOptions {
   world::Settings settings;  ///< The user's.
   bool interactive = false;  ///< Any event may come, and not only the scenario's.
   DashboardDoor dashboard;
+  std::optional<OwnApplication> own_application;
 
   // On several machines:
   world::Placement placement;

@@ -117,10 +117,10 @@ groups:
           summary: "Some nodes have not reloaded, and may still admit a revoked certificate. See `seawall status`."
       - alert: SeawallCertificateExpiring
         expr: >-
-          min by (service) (seawall_proxy_certificate_expiry_timestamp_seconds) - time() < 14 * 86400
+          min by (service) (seawall_proxy_certificate_overdue_timestamp_seconds) < time()
         labels: { severity: warning }
         annotations:
-          summary: "The certificate of {{ $labels.service }} expires within 14 days."
+          summary: "The certificate of {{ $labels.service }} is overdue for renewal. See `seawall status`."
       - alert: SeawallBgpSessionDown
         expr: >-
           max without (via) (seawall_bgp_session_up) == 0

@@ -38,11 +38,12 @@ Finding check_installed(const std::string& program, const std::string& package) 
 
 /// The same reading that the gateway will do, so that a wrong file shows before a restart.
 Finding check_service(const identity::Profile& profile, const config::Service& service) {
-  std::optional<std::time_t> expiry;
+  std::optional<proxy::Validity> validity;
   std::optional<std::time_t> list_due;
   try {
     const auto loaded = gateway::load_service(profile.mesh, service, profile.folder);
-    expiry = gateway::expiry_of(loaded);
+    if (service.tls)
+      validity = proxy::validity_of(proxy::read_certified_keys(loaded.certificate(), loaded.key()));
     list_due = proxy::first_update(proxy::read_revocation_lists(loaded.client_ca(), "the CA file"));
     for (const std::string& host : service.hosts) {
       if (!service.tls || proxy::cover(proxy::read_certified_keys(loaded.certificate(), loaded.key()), host))
@@ -55,10 +56,8 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
   }
   if (service.protocol == config::Protocol::tcp)
     return {Level::ok, service.name, "it is passed through unopened"};
-  if (!expiry) return {Level::ok, service.name, "it is served as plain HTTP"};
-  constexpr int kNoticeDays = 14;
-  const std::chrono::seconds left(*expiry - std::time(nullptr));
-  const auto days = left / 24h;
+  if (!validity) return {Level::ok, service.name, "it is served as plain HTTP"};
+  const std::chrono::seconds left(validity->expiry - std::time(nullptr));
   const std::string remedy = fmt::format("replace {}, and reload", service.tls->certificate.string());
   if (left < 0s) return {Level::error, service.name, "its certificate has expired, or an issuer's", remedy};
   if (list_due && *list_due < std::time(nullptr)) {
@@ -66,9 +65,10 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
             fmt::format("put the newest in {}, and reload",
                         service.tls->client_ca.value_or("former_client_ca").string())};
   }
-  const std::string text = fmt::format("its certificate is good for {} more days", days);
-  return days < kNoticeDays ? Finding{Level::warning, service.name, text, remedy}
-                            : Finding{Level::ok, service.name, text};
+  const std::string text = left >= 48h ? fmt::format("its certificate is good for {} more days", left / 24h)
+                                       : fmt::format("its certificate is good for {} more hours", left / 1h);
+  return std::time(nullptr) >= validity->overdue ? Finding{Level::warning, service.name, text, remedy}
+                                                 : Finding{Level::ok, service.name, text};
 }
 
 Finding check_name(const config::MeshConfig& mesh, const config::Origin& origin, const std::string& service,

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "cli/certificates.hpp"
 #include "cli/clients.hpp"
 #include "cli/commands.hpp"
 #include "cli/machines.hpp"
@@ -186,8 +187,8 @@ void print_mesh(const Json& mesh) {
   }
   print_tables({describe_services(field(mesh, "/traffic/services", Json::object()), "/S"), sites, gateways,
                 controllers, Table{Row{rules}}, describe_differences(mesh, "config", "CONFIG"),
-                describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_futile_retries(mesh),
-                describe_slow_confirmations(mesh), obstacles});
+                describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_certificates(mesh),
+                describe_futile_retries(mesh), describe_slow_confirmations(mesh), obstacles});
 }
 
 Json wait_until_ready(Context& context, Duration limit) {

@@ -31,7 +31,7 @@ http::Response expand(http::Response response) {
 
 bool is_answered_here(std::string_view path) {
   return !path.starts_with("/v1/") || path == "/v1/status" || path == "/v1/history" || path == "/v1/node" ||
-         path == "/v1/reload" || path == store::kFoundingPath;
+         path == "/v1/reload" || path == "/v1/routes" || path == store::kFoundingPath;
 }
 
 }  // namespace

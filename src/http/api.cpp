@@ -41,6 +41,14 @@ void Router::add_json(const std::string& method, const std::string& path,
   });
 }
 
+Json Router::describe() const {
+  Json paths = Json::object();
+  for (const auto& [path, handlers] : routes_) {
+    for (const auto& [method, handler] : handlers) paths[path].push_back(method);
+  }
+  return paths;
+}
+
 void Router::dispatch(const Request& request, const Respond& respond) const {
   auto route = routes_.find(request.path);
   for (size_t end = request.path.rfind('/'); route == routes_.end() && end != 0 && end != std::string::npos;

@@ -59,6 +59,8 @@ class Router {
                 std::function<Json(const Request&)> handler);
 
   void dispatch(const Request& request, const Respond& respond) const;
+  /// Each path, with its methods.
+  [[nodiscard]] Json describe() const;
 
  private:
   std::string owner_;

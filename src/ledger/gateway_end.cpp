@@ -56,19 +56,17 @@ void GatewayEnd::check_reload() const {
   editions_.check(node_.config());
 }
 
-// A disk from another ledger says nothing of this one's secret. The first release's names no ledger.
+// Keys that another mesh left count too: it may have been this service's, before its profiles were lost.
 void GatewayEnd::check_secret() {
   using enum KeyEditions::Evidence;
   if (!station_.roster().key_record().entries().empty()) return;
   const VoterThread::Status voter = *station_.voter_status();
   const Book::Specimen* specimen = voter.specimen.get();
-  const std::uint64_t ledger = station_.roster().ledger();
   const bool opens = specimen != nullptr &&
                      (keyring().open(specimen->attempt.key, specimen->attempt.binding(), specimen->blob) ||
                       keyring().open_note(specimen->attempt.key, specimen->blob));
-  if (opens || (ledger != 0 && voter.found_ledger != 0 && voter.found_ledger != ledger))
-    return editions_.weigh(enough);
-  if (ledger == 0 || !voter.holds_keys) return editions_.weigh(awaited);
+  if (opens) return editions_.weigh(enough);
+  if (station_.roster().ledger() == 0 || !voter.holds_keys) return editions_.weigh(awaited);
   if (specimen != nullptr) return editions_.weigh(against);
   // The answers that it has yet to copy may be the only evidence.
   if (voter.ranges.any() && voter.lacking_answers.none()) editions_.weigh(lacking);

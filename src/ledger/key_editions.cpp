@@ -11,7 +11,7 @@ namespace seawall::ledger {
 /// Long enough for a report to tell of a single request.
 constexpr Duration kUseSpan = 1s;
 constexpr const char* kNoEvidence =
-    "this gateway refuses keyed requests, as nothing shows that the keys from before the upgrade were stored "
+    "this gateway refuses keyed requests, as nothing shows that the keys on the gateways' disks were stored "
     "with its ledger.key. To prove it, run `seawall ledger show` on one of them. Or wait until they have "
     "expired, or run `seawall ledger force-keys`, which lets their retries run again if ledger.key has "
     "changed";

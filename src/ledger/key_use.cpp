@@ -39,7 +39,8 @@ const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use
 std::string describe_conflict(const KeyUse& recorded, const KeyUse& use) {
   if (recorded.secret() != use.secret())
     return "its ledger.key is not the one that the ledger's keys are stored with. Put that one back, and "
-           "restart it";
+           "restart it. If those keys are only a trial's, which nobody will retry, run `seawall ledger "
+           "force-keys`";
   return fmt::format(
       "it stores the keys of {} under ({}), and the ledger may still hold some under ({}) alone. Say so in "
       "the service's former_ lines, and keep them for a retention after the last gateway has reloaded",

@@ -71,7 +71,6 @@ Letters Voter::step(const std::vector<LetterView>& inputs, Instant now, bool mor
       run_.emplace(Member{self_, runs_()}, store_, settings_, now);
       settings_.earlier = {};
       settings_.on_open(run_->book);
-      found_ledger_ = run_->book.holds_keys() ? run_->book.progress().ledger() : 0;
       if (auto specimen = run_->book.specimen())
         specimen_ = std::make_shared<Book::Specimen>(std::move(*specimen));
       run_->follower.set_layout(layout_);
@@ -356,7 +355,6 @@ Voter::Status Voter::status() const {
   status.runs = run_->book.runs();
   status.kept = kept_;
   status.holds_keys = run_->book.holds_keys();
-  status.found_ledger = found_ledger_;
   status.import_failed = run_->book.import_failed();
   status.ledger = follower.ledger();
   status.ranges = follower.ranges();

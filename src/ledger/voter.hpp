@@ -42,7 +42,6 @@ class Voter {
     /// The keepers against whose word its log has been checked. That is empty if they had none.
     std::map<NodeId, Reach> kept;
     bool holds_keys = false;
-    std::uint64_t found_ledger = 0;  ///< Whose keys were on its disk when that was opened, if it says.
     /// From its disk when that was opened, or else the first that it copied. Or null.
     std::shared_ptr<const Book::Specimen> specimen;
     /// The keys of its ranges that have an open attempt, by the owner's run. Under 0 are those known as lost.
@@ -119,7 +118,6 @@ class Voter {
   std::string disk_error_;
   bool full_ = false;
   std::uint64_t copied_records_ = 0;
-  std::uint64_t found_ledger_ = 0;
   std::shared_ptr<const Book::Specimen> specimen_;
   Letters held_;  ///< Until the commit that is being written is durable.
   Lookahead ahead_;

@@ -66,6 +66,7 @@ class Node::Parts {
       require_own(*folder);
     }
     router.add_json("GET", "/v1/node", [this](const http::Request&) { return status(); });
+    router.add_json("GET", "/v1/routes", [this](const http::Request&) { return router.describe(); });
     router.add("POST", "/v1/reload",
                [this](const http::Request&, const http::Respond& respond) { begin_reload(respond); });
     router.add("GET", "/metrics", [this](const http::Request&, const http::Respond& respond) {

@@ -72,8 +72,11 @@ def test_a_mesh_whose_every_disk_is_a_snapshot_runs_no_key_again():
 NEW_AUTHORITY = pytest.mark.open_bug("`seawall init` into an empty folder makes another mesh, which has no past")
 
 
-@pytest.mark.parametrize("wiped", [["c-1"], ["c-1", "a1", "s1"]], ids=["controller", "all"])
-@pytest.mark.parametrize("words", ["found --force", pytest.param("found", marks=NEW_AUTHORITY)], ids=["forced", "as_new"])
+@pytest.mark.parametrize("words, wiped", [
+    pytest.param("found --force", ["c-1"], id="forced-controller"),
+    pytest.param("found --force", ["c-1", "a1", "s1"], id="forced-all"),
+    pytest.param("found", ["c-1"], id="as_new-controller"),
+    pytest.param("found", ["c-1", "a1", "s1"], id="as_new-all", marks=NEW_AUTHORITY)])
 def test_a_mesh_that_has_lost_its_profiles_too_runs_no_key_again(words, wiped):
     mesh = Mesh().up()
     key = pay_new(mesh, "pay")[0]
@@ -85,5 +88,5 @@ def test_a_mesh_that_has_lost_its_profiles_too_runs_no_key_again(words, wiped):
     mesh.must(words)
     await_answers(mesh)
     runs_again = until(lambda: mesh.ask(key=key).label == "200", 5)
-    with excused_if(words == "found" and mesh.ask(key=key).label == "200 replay" and mesh.runs(key) == 2):
+    with excused_if(words == "found" and "a1" in wiped and mesh.ask(key=key).label == "200 replay" and mesh.runs(key) == 2):
         assert not runs_again

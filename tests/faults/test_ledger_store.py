@@ -351,6 +351,10 @@ def test_a_new_mesh_takes_keys_on_a_disk_that_a_trial_has_left():
     mesh.restart("c-1")
     mesh.ctl("status --wait 15")
     assert not until(lambda: mesh.json("ledger status")["stuck_ranges"], 3)
+    # Only the operator knows that it was a trial, and not this service before its profiles were lost.
+    assert mesh.ask(key="new").label == "503 ledger_unavailable" and "a1 lacks the ledger.key" in mesh.must("status")
+    assert "ledger force-keys" in mesh.log("a1")
+    mesh.must("ledger force-keys")
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 

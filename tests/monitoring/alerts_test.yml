@@ -137,12 +137,12 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations: { summary: Clients are refused for want of room at the origins. See `seawall status`. }
 
-  - name: A reload may take a while to reach everyone, and a certificate gives two weeks' notice
+  - name: A reload may take a while to reach everyone, and a certificate gives notice
     interval: 1m
     input_series:
       - { series: 'seawall_config_info{instance="ams", config="old"}', values: 1+0x40 }
       - { series: 'seawall_config_info{instance="lon", config="new"}', values: 1+0x40 }
-      - { series: 'seawall_proxy_certificate_expiry_timestamp_seconds{service="pay"}', values: 1210800+0x40 }
+      - { series: 'seawall_proxy_certificate_overdue_timestamp_seconds{service="pay"}', values: 1200+0x40 }
     alert_rule_test:
       - { eval_time: 19m, alertname: SeawallConfigsDiffer, exp_alerts: [] }
       - { eval_time: 19m, alertname: SeawallCertificateExpiring, exp_alerts: [] }
@@ -156,4 +156,4 @@ tests:
         alertname: SeawallCertificateExpiring
         exp_alerts:
           - exp_labels: { severity: warning, service: pay }
-            exp_annotations: { summary: The certificate of pay expires within 14 days. }
+            exp_annotations: { summary: The certificate of pay is overdue for renewal. See `seawall status`. }

@@ -1,7 +1,6 @@
 // The supervisor's status sections and metrics.
 #include <fmt/format.h>
 
-#include "gateway/supervisor/setup.hpp"
 #include "gateway/supervisor/supervisor.hpp"
 
 namespace seawall::gateway {
@@ -95,13 +94,7 @@ void Supervisor::collect(node::Metrics& metrics) const {
                   "Handshakes that were reset for lack of room, or for a ban.", counts_.refused_connections);
   metrics.counter("proxy_no_room_total", "Handshakes that were reset because the gateway was full.",
                   counts_.refused_for_room);
-  for (const proxy::wire::Service& service : setup_.services()) {
-    collect_served(metrics, service.name());
-    if (const auto expiry = expiry_of(service)) {
-      metrics.gauge("proxy_certificate_expiry_timestamp_seconds", "When the certificate in use expires.",
-                    static_cast<double>(*expiry), {{"service", service.name()}});
-    }
-  }
+  for (const proxy::wire::Service& service : setup_.services()) collect_served(metrics, service.name());
   for (const auto& finding : applications_.health().findings()) {
     metrics.gauge("proxy_application_healthy", "Whether an application passes its health check.",
                   finding.healthy,

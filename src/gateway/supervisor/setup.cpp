@@ -62,6 +62,11 @@ void add_application_settings(wire::Service& out, const config::ApplicationSetti
   proxy::application_tls(out);
 }
 
+std::optional<std::time_t> expiry_of(const wire::Service& service) {
+  if (service.certificate().empty()) return std::nullopt;
+  return proxy::validity_of(proxy::read_certified_keys(service.certificate(), service.key())).expiry;
+}
+
 }  // namespace
 
 wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
@@ -92,11 +97,6 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
     throw InputError("service {}: {}", service.name, error.what());
   }
   return out;
-}
-
-std::optional<std::time_t> expiry_of(const wire::Service& service) {
-  if (service.certificate().empty()) return std::nullopt;
-  return proxy::first_expiry(proxy::read_certified_keys(service.certificate(), service.key()));
 }
 
 void check_replacements(const wire::Setup& present, const wire::Setup& next) {

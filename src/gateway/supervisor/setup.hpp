@@ -12,9 +12,6 @@ namespace seawall::gateway {
 proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
                                   const Path& profile);
 
-/// When the service's certificate expires, in Unix time, or nothing for plain HTTP.
-std::optional<std::time_t> expiry_of(const proxy::wire::Service& service);
-
 /// Throws InputError if `next` would replace a certificate that is still good with one that has expired.
 void check_replacements(const proxy::wire::Setup& present, const proxy::wire::Setup& next);
 

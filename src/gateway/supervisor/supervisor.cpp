@@ -156,6 +156,7 @@ void Supervisor::reload() {
   } catch (const Error& error) {
     throw Error("keeping the present certificates and applications: {}", error.what());
   }
+  certificates_.update(setup_);
   ticket_keys_.publish(setup_);
   follow_applications();
   share_setup();

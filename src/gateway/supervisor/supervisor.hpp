@@ -15,6 +15,7 @@
 #include "gateway/supervisor/known_addresses.hpp"
 #include "gateway/supervisor/regulars.hpp"
 #include "gateway/supervisor/resolver.hpp"
+#include "gateway/supervisor/served_certificates.hpp"
 #include "gateway/supervisor/ticket_keys.hpp"
 #include "ledger/ledger.hpp"
 #include "node/shard_node.hpp"
@@ -89,6 +90,7 @@ class Supervisor {
   proxy::wire::Setup setup_;
   config::MeshConfig described_;  // as it was for setup_, which a failed reload leaves
   Resolver resolver_;
+  ServedCertificates certificates_{node_, setup_};
   TicketKeys ticket_keys_{node_.mesh(), setup_};
   proxy::wire::Conditions conditions_;
   std::uint64_t partners_digest_ = 0;

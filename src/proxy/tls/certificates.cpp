@@ -11,6 +11,8 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
+#include <span>
 
 #include "base/error.hpp"
 
@@ -174,19 +176,36 @@ std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem,
   return pairs;
 }
 
-std::time_t first_expiry(const std::vector<CertifiedKey>& keys) {
-  std::time_t first = std::numeric_limits<std::time_t>::max();
+Validity validity_of(const std::vector<CertifiedKey>& keys) {
+  constexpr std::time_t kNever = std::numeric_limits<std::time_t>::max();
+  constexpr std::time_t kLongestNotice = std::time_t{14} * 86400;
+  Validity first{kNever, kNever};
   const auto expiry = [](const Certificate& one) { return to_time(X509_get0_notAfter(one.get())); };
+  const auto count = [&](const Certificate& one) {
+    const std::time_t life = expiry(one) - to_time(X509_get0_notBefore(one.get()));
+    first.expiry = std::min(first.expiry, expiry(one));
+    first.overdue = std::min(first.overdue, expiry(one) - std::min(life / 4, kLongestNotice));
+  };
   for (const CertifiedKey& pair : keys) {
-    first = std::min(first, expiry(pair.certificate));
+    count(pair.certificate);
     for (const Certificate& issuer : pair.issuers) {
       const bool is_outlived = std::ranges::any_of(pair.issuers, [&](const Certificate& other) {
         return X509_subject_name_cmp(other.get(), issuer.get()) == 0 && expiry(other) > expiry(issuer);
       });
-      if (!is_outlived) first = std::min(first, expiry(issuer));
+      if (!is_outlived) count(issuer);
     }
   }
   return first;
+}
+
+std::string serials_of(const std::vector<CertifiedKey>& keys) {
+  std::set<std::string> serials;
+  for (const CertifiedKey& pair : keys) {
+    const ASN1_INTEGER* serial = X509_get0_serialNumber(pair.certificate.get());
+    const std::span bytes(ASN1_STRING_get0_data(serial), ASN1_STRING_length(serial));
+    serials.insert(fmt::format("{:02X}", fmt::join(bytes, "")));
+  }
+  return fmt::to_string(fmt::join(serials, ","));
 }
 
 std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys) {

@@ -34,8 +34,16 @@ struct CertifiedKey {
 /// InputError unless all pair up, with one key of each type.
 std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem, std::string_view keys_pem);
 
-/// Of a server's certificates and their issuers. An authority with several lasts as long as the last.
-std::time_t first_expiry(const std::vector<CertifiedKey>& keys);
+struct Validity {
+  std::time_t expiry;
+  /// By then a renewal should have come: a quarter of its life before its expiry, or 14 days if that is less.
+  std::time_t overdue;
+};
+/// The first of a server's certificates and their issuers. An authority with several lasts as long as the
+/// last.
+Validity validity_of(const std::vector<CertifiedKey>& keys);
+/// In hex, as `openssl x509 -serial` shows them.
+std::string serials_of(const std::vector<CertifiedKey>& keys);
 /// Their DNS names in order. A wildcard begins with "*.".
 std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys);
 /// Whether clients that ask for this name accept all of them. A wildcard needs the same in each.

@@ -1,0 +1,29 @@
+// Which certificate each service shows, and when it must be replaced, for status and metrics.
+#pragma once
+
+#include <map>
+
+#include "node/node.hpp"
+#include "proxy/tls/certificates.hpp"
+#include "proxy/worker.pb.h"
+
+namespace seawall::gateway {
+
+class ServedCertificates {
+ public:
+  ServedCertificates(node::Node& node, const proxy::wire::Setup& setup);
+  void update(const proxy::wire::Setup& setup);
+
+ private:
+  struct Served {
+    std::string serials;
+    proxy::Validity validity;
+  };
+
+  [[nodiscard]] http::Json status() const;
+  void collect(node::Metrics& metrics) const;
+
+  std::map<std::string, Served> by_service_;
+};
+
+}  // namespace seawall::gateway
