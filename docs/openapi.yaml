@@ -470,7 +470,15 @@ paths:
       parameters:
         - {name: count, in: query, schema: {type: integer, default: 20, maximum: 1000}}
         - {name: length, in: query, description: Of the prefixes by which sources are grouped, schema: {type: integer, default: 24}}
-      responses: *object
+      responses:
+        "200":
+          description: The busiest first
+          content:
+            application/json:
+              schema:
+                type: array
+                items: {type: object, properties: {source: {type: string}, packets_per_s: {type: number}, bits_per_s: {type: number}, dropped_share: {type: number}}}
+        default: *error
   /v1/nodes/{site}/v1/filter/counts:
     parameters: *site
     get:
