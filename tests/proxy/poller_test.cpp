@@ -77,6 +77,22 @@ class BusyPoller : public testing::Test {
   std::deque<Client> clients;
 };
 
+TEST_F(BusyPoller, GathersHandshakesAndNotRequestsAndDoesNotCountThatAsLag) {
+  int calls = 0;
+  poller.on_handshake = [&] { ++calls; };
+  add(100, Poller::Rank::handshake, 1ms);
+  add(1, Poller::Rank::request, 1ms);
+  finish();
+  EXPECT_EQ(calls, 1);
+  EXPECT_EQ(served(), 1);
+  now += 40ms;
+  poller.release_handshakes();
+  poller.poll({});
+  EXPECT_LE(poller.handshake_lag(), 100ms);
+  finish();
+  EXPECT_EQ(served(), 101);
+}
+
 TEST_F(BusyPoller, ARequestDoesNotWaitForABacklogOfHandshakes) {
   add(200, Poller::Rank::handshake, 5ms);
   add(1, Poller::Rank::request, 1ms);

@@ -15,6 +15,9 @@
 namespace seawall::gateway {
 namespace {
 
+/// A new connection's packets wait about as long for the directory anyway.
+constexpr Duration kHandshakePeriod = 2500us;
+
 /// A request touches dozens of objects that have not been used for seconds, each on a page of its own.
 /// tcmalloc keeps a freed block and cuts later ones from it, so they inherit the advice. Only what is used
 /// takes memory.
@@ -33,6 +36,8 @@ void run_shard() {
   node::ShardNode node;
   std::optional<flows::ShardEnd> tunnel;
   Shard shard(node, [&](std::uint64_t flow) { tunnel->release({flow}); });
+  Batcher handshakes(node.loop(), kHandshakePeriod, [&] { shard.poller().release_handshakes(); });
+  shard.poller().on_handshake = [&] { handshakes.request(); };
   // Before the tunnel starts its thread.
   if (!forbid_reading(node.directories().config) && node.id() == ipc::ShardId{0, 1})
     spdlog::warn("this kernel has no Landlock, so nothing keeps the shards from reading this node's key");

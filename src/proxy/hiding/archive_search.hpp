@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 
 #include "proxy/hiding/archive_start.hpp"
 #include "proxy/hiding/pdf_strings.hpp"
@@ -67,9 +68,9 @@ class ArchiveSearch {
   bool is_busy_ = false;
   std::uint64_t decoded_ = 0;
 
-  std::deque<std::pair<std::uint64_t, std::uint64_t>> left_out_;  // from and to, counted like dropped_
-  std::uint64_t dropped_ = 0;                                     // the bytes before input_
-  std::uint64_t body_start_ = 0;                                  // counted likewise
+  std::list<std::pair<std::uint64_t, std::uint64_t>> left_out_;  // from and to, counted like dropped_
+  std::uint64_t dropped_ = 0;                                    // the bytes before input_
+  std::uint64_t body_start_ = 0;                                 // counted likewise
   std::string input_;
   size_t read_ = 0;  // these three are offsets in input_
   size_t clean_ = 0;

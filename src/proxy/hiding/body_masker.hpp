@@ -5,7 +5,7 @@
 // spliced at its last clean block.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "proxy/coding/decoder.hpp"
 #include "proxy/hiding/content_masker.hpp"
@@ -99,7 +99,7 @@ class BodyMasker {
   std::optional<size_t> stream_end_;        // in the input, until more text comes
   std::optional<Decoder::Step> last_step_;  // once the text has ended
   Place passed_;                            // the output has reached this seam
-  std::deque<Place> seams_;                 // later ones
+  std::list<Place> seams_;                  // later ones; an empty deque would allocate
   std::string text_;                        // masked, from passed_ on, if that has a splice
   std::string output_;
 };

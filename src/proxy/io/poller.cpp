@@ -59,6 +59,22 @@ void Poller::enqueue(Listener& listener) {
 void Poller::enqueue(Listener& listener, std::uint32_t events) {
   listener.queued_events_ |= events;
   if (listener.is_queued()) return;
+  if (!listener.ranks_as_handshake() || !on_handshake || !handshakes_.empty()) return join_queue(listener);
+  if (gathered_.empty()) on_handshake();
+  gathered_.push_back(listener);
+}
+
+void Poller::release_handshakes() {
+  if (!has_queue()) on_work();
+  read_clock();
+  while (!gathered_.empty()) {
+    Listener& listener = gathered_.front();
+    gathered_.pop_front();
+    join_queue(listener);
+  }
+}
+
+void Poller::join_queue(Listener& listener) {
   listener.queued_ = listener.ranks_as_handshake() ? running_time_ : last_reading_;
   listener.queued_turn_ = listener.ranks_as_handshake() ? next_handshake_++ : turn_;
   (listener.ranks_as_handshake() ? handshakes_ : requests_).push_back(listener);

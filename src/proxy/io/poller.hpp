@@ -51,6 +51,10 @@ class Poller {
   void enqueue(Listener& listener);
   /// Called when enqueue() has given an idle poller work, which fd() does not show.
   std::function<void()> on_work = [] {};
+  /// If this is set, handshakes gather until release_handshakes(), and it is called for the first of them.
+  /// One that follows another finds the library in the caches, and costs less.
+  std::function<void()> on_handshake;
+  void release_handshakes();
   [[nodiscard]] bool has_queue() const { return !requests_.empty() || !handshakes_.empty(); }
   /// When the oldest request that is being served, or is still queued, was seen. Work that no event of this
   /// poller has brought is only as late as the queue.
@@ -74,6 +78,7 @@ class Poller {
 
   bool control(int operation, int fd, bool writing);
   void enqueue(Listener& listener, std::uint32_t events);
+  void join_queue(Listener& listener);
   void serve_requests();
   void serve_handshakes();
   Instant read_clock();
@@ -83,6 +88,7 @@ class Poller {
   std::vector<Entry> entries_;  // by descriptor
   Queue requests_;
   Queue handshakes_;
+  Queue gathered_;
   Instant woken_;
   Instant last_reading_;
   Instant running_time_;           // a clock that skips stalls
