@@ -8,8 +8,8 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "config/limits.hpp"
 #include "config/services.hpp"
-#include "filter/core/layout.hpp"
 
 namespace seawall::config {
 namespace {
@@ -118,14 +118,14 @@ class MeshParser {
     const auto limit = [&](const char* key, size_t count, size_t most, std::string_view what = "") {
       if (count > most) root.require(key).fail_unless_record(fmt::format("is limited to {}{}", most, what));
     };
-    limit("prefixes", mesh_.prefixes.size(), filter::kMaxPrefixes);
-    limit("service", mesh_.services.size(), filter::kMaxServices);
-    limit("service", mesh_.endpoints().size(), filter::kMaxServices, " pairs of an address and a port");
-    limit("filter", mesh_.filter.host_ports.size(), filter::kMaxHostPorts, " host_ports");
+    limit("prefixes", mesh_.prefixes.size(), kMaxPrefixes);
+    limit("service", mesh_.services.size(), kMaxServices);
+    limit("service", mesh_.endpoints().size(), kMaxServices, " pairs of an address and a port");
+    limit("filter", mesh_.filter.host_ports.size(), kMaxHostPorts, " host_ports");
     const size_t trusted = mesh_.filter.trusted.size() + mesh_.gateways().size() + mesh_.controllers.size();
     for (const Site& site : mesh_.sites) {
-      limit("site", site.neighbours.size(), filter::kMaxNeighbours, " neighbours each");
-      limit("filter", trusted + site.neighbours.size(), filter::kMaxTrusted,
+      limit("site", site.neighbours.size(), kMaxNeighbours, " neighbours each");
+      limit("filter", trusted + site.neighbours.size(), kMaxTrusted,
             " trusted prefixes, counting gateways, controllers and a site's neighbours");
     }
   }

@@ -12,6 +12,7 @@
 // number passes for the first.
 #pragma once
 
+#include "config/limits.hpp"
 #include "filter/core/siphash.hpp"
 #include "packet/headers.hpp"
 
@@ -19,7 +20,7 @@ namespace seawall::filter {
 
 /// A gateway's number in cookies. Every site and the gateway itself must agree on it.
 using GatewaySlot = uint8_t;
-constexpr uint32_t kGatewaySlots = 32;
+using config::kGatewaySlots;
 
 /// What every SYN-ACK promises, and an adopted socket must therefore match.
 constexpr uint16_t kServerWindow = 65535;

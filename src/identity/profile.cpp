@@ -3,7 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include "base/random.hpp"
-#include "filter/cookie.hpp"
+#include "config/limits.hpp"
 
 namespace seawall::identity {
 namespace {
@@ -39,8 +39,8 @@ std::vector<std::string> read_slots(const Path& folder) {
   if (!exists(file)) return {};
   std::vector<std::string> names =
       absl::StrSplit(read_file(file), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
-  if (names.size() > filter::kGatewaySlots)
-    throw InputError("{} has more than {} lines", file.string(), filter::kGatewaySlots);
+  if (names.size() > config::kGatewaySlots)
+    throw InputError("{} has more than {} lines", file.string(), config::kGatewaySlots);
   return names;
 }
 

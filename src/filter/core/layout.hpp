@@ -13,12 +13,12 @@ using packet::Address;
 template <class AnyAddress>
 constexpr bool kIsIpv6 = sizeof(AnyAddress) == sizeof(Address);
 
-constexpr uint32_t kMaxPrefixes = 64;  ///< In each family, like the next.
-constexpr uint32_t kMaxServices = 64;
+using config::kMaxHostPorts;
+using config::kMaxNeighbours;
+using config::kMaxPrefixes;
+using config::kMaxServices;
+using config::kMaxTrusted;
 constexpr uint32_t kMaxEndpoints = 2 * kMaxServices;
-constexpr uint32_t kMaxNeighbours = 63;
-constexpr uint32_t kMaxTrusted = 256;
-constexpr uint32_t kMaxHostPorts = 8;
 constexpr uint32_t kMaxForwardedBytes = 1500;
 constexpr uint32_t kShortSampleBytes = 152;
 constexpr uint32_t kMaxSampledBytes = 1536;
