@@ -108,6 +108,26 @@ Then after this pass, with [one cipher](one-aead.md) and [batching](batching-by-
 | `small` | 2.64, 2.49, 2.55 | 2.39, 2.33, 2.01 |
 | `idle`, KB | 1.40, 1.39, 1.40 | 1.90, 1.84, 1.89 |
 
+## A third pass
+
+On a busy AMD EPYC virtual machine, one shard at 6,000 keyed requests a second took about 100 µs for each. Our own code had 40, the kernel 27, handshakes 18, the C library and tcmalloc 13, and the ledger's hashes and compression 7.
+No function of ours had over 2. A request makes about 100 allocations, which cost 5.5 µs together.
+
+| Change | What it gained by itself |
+| --- | --- |
+| [Closing first on the fast path](shedding-cheaply.md), and [fewer batches for two voters](batching-by-round-trip.md#only-one-voter-is-waited-for) | See there |
+| Handshakes gather for up to 10 ms, while their connections wait for the directory | Against the samples in our own code, OpenSSL took 11% less, or 2 µs a request. With 20 ms it was 15%. A handshake takes 175 µs in a loop and over 400 in a shard, so we had hoped for a third |
+| The program's code on huge pages, by `MADV_COLLAPSE` | Nothing: 110.2, 110.2 and 110.6 µs became 110.7, 110.9 and 112.1, side by side on one core. A first probe had shown 1 to 7%, but its cores were overloaded. It is in `experiments/huge_code` |
+| Shared server names and fingerprints, and pointers for TLS's two buffers | `TlsLayer` went from 424 B to 320. IPv6 and HTTP/2 added to other objects meanwhile |
+| One coroutine frame for an idle connection, not three, and a stream's rare fields apart | An idle connection went from 1,763 B to 1,630, with 30,000 of them |
+| Lists for two deques in hiding, which allocated while empty | Four allocations an answer. Not measured |
+
+A handshake in a loop is 63 µs of X25519, 21 of signing, 37 of key derivation through OpenSSL's providers, 15 of printing the key log and 15 for the ticket. A provider of our own could remove most of the third and fourth.
+It was not built, for the reason in [quick-handshakes.md](quick-handshakes.md).
+
+Holding a request's bare ACK for its answer was not built either. It would help the benchmark, whose application answers at once, but an earlier probe in the lab saved only 4% of the datagrams.
+And each client's round trip would seem 110 ms longer, which slows its recovery after a route has moved.
+
 ## The benchmark
 
 - Its clients use the lab's TLS, whose handshake is far cheaper than OpenSSL's client, and a run says when they offered less than was due.

@@ -56,6 +56,25 @@ The old code's best was 19.6. So the target of 25 ms is not shown to be met, and
 At first a shard's flush stretched to 8 ms, and a turn stretched whatever its work. The median was then 17.0 ms and p99 27.6, against 15.8 and 26.3 now, in one run each.
 Only a flush in step with the voter's turn would remove one of the two long waits. It was not built.
 
+## Only one voter is waited for
+
+Of three voters, a claim waits for the second nearest. The nearest, at its own origin, votes 110 ms early, and the furthest too late to count. Yet all three got a batch every 4 ms, and synced every 8.
+Now `Slack` lets a batch gather for a third of its voter's distance from the deciding one, and 40 ms at most. Part of what that saves is spent on the deciding voter.
+
+Each pair ran at the same time on the same cores, at 3,000 requests/s, where fixed costs weigh most. Figures are from two windows of 10 s, and CPU is µs a request.
+
+| Pair | | Supervisor and its voter | Two other origins | Shard | Median wait, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | Before | 34.5, 35.8 | 52.3, 56.3 | 122.5, 127.2 | 129.8, 143.1 |
+| 1 | With `Slack` | 22.9, 22.9 | 50.5, 51.1 | 122.1, 125.2 | 131.6, 138.6 |
+| 2 | That, and a flush every 2 ms | 22.1, 20.1 | 46.0, 40.9 | 117.9, 111.5 | 129.4, 126.9 |
+| 2 | Those, and a voter's turn of 4 ms. Chosen | 22.0, 20.5 | 57.1, 51.3 | 121.5, 113.1 | 125.0, 125.8 |
+
+The shorter turn costs the deciding voter 3% of a core, whatever the rate. In the benchmark only one origin has clients, so two voters sync less. Where every origin has some, a voter that decides for any of them
+syncs as often as before, and the gain is only in batches and datagrams, of which about half are left. That was not measured.
+
+The price is that an answer reaches two of its voters up to 40 ms later. If its gateway dies just then, only the deciding voter has it.
+
 ## The roofline
 
 Estimates for a site at 5,000 requests/s, with 5.4 tunnel datagrams a request, from the costs in [the site's journal](site-threads.md) and a probe on veth.

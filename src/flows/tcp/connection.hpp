@@ -75,13 +75,13 @@ class TcpConnection {
   HybridTcp* stack_;  // null once it has been reset, or its ports or its stack have gone
   User* user_ = nullptr;
   Hook hook_;
-  FastPath fast_;  // while the kernel has it, as it was at the hand-over
   Bytes unread_;
-  Instant last_heard_;  // by the kernel
-  int socket_ = -1;     // the user owns it
+  Instant last_heard_;                   // by the kernel
+  [[no_unique_address]] FastPath fast_;  // while the kernel has it, as it was at the hand-over
   bool wants_socket_ = false;
   bool awaits_room_ = false;
   bool resets_on_close_ = false;
+  int socket_ = -1;  // the user owns it
 };
 
 }  // namespace seawall::flows

@@ -138,9 +138,35 @@ bool Connection::park(parked::Connection& state, int& socket) {
   return !is_established_ || (client_.receive_all() && client_.park(*state.mutable_client()));
 }
 
+// An idle connection sleeps here, and so holds only this frame.
 Task<> Connection::run(std::vector<Seat*>& ended) {
-  const Ending served = co_await serve();
-  const Ending ending = cut_for_.value_or(served);
+  std::optional<Ending> ending = co_await establish();
+  if (http2_) ending = co_await serve_http2();
+  while (!ending) {
+    const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
+    bool may_skip_empty_line = used_;  // some clients send one after a body
+    while (const auto until = look_for_request(may_skip_empty_line, ending)) co_await fiber_.wait(*until);
+    if (ending) break;
+    check_credentials();
+    if (cut_for_ || has_lapsed_) break;
+    ending = co_await exchange(pipelined);
+  }
+  co_await end(cut_for_.value_or(ending.value_or(Ending::finished)));
+  ended.push_back(&seat_);
+}
+
+Task<std::optional<Ending>> Connection::establish() {
+  std::optional<Ending> ending = cut_for_;
+  if (!is_established_) {
+    ending = co_await shake_hands();
+    is_established_ = !ending;
+    check_credentials();
+    if (!ending && client_.speaks_http2()) begin_http2(nullptr);
+  }
+  co_return ending;
+}
+
+Task<> Connection::end(Ending ending) {
   is_ending_ = true;
   lookahead_.reset();
   const bool floods = ending == Ending::finished && ignored_refusals_ == kMostIgnoredRefusals;
@@ -149,27 +175,6 @@ Task<> Connection::run(std::vector<Seat*>& ended) {
   if (!used_ || ending == Ending::trickling) ++context_.counters.unused_connections();
   co_await close(ending);
   context_.sockets.forget(client_);
-  ended.push_back(&seat_);
-}
-
-Task<Ending> Connection::serve() {
-  std::optional<Ending> ending = cut_for_;
-  if (!is_established_) {
-    ending = co_await shake_hands();
-    is_established_ = !ending;
-    check_credentials();
-    if (!ending && client_.speaks_http2()) begin_http2(nullptr);
-  }
-  if (http2_) co_return co_await serve_http2();
-  while (!ending) {
-    const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
-    ending = co_await await_request();
-    if (ending) break;
-    check_credentials();
-    if (cut_for_ || has_lapsed_) co_return Ending::finished;
-    ending = co_await exchange(pipelined);
-  }
-  co_return *ending;
 }
 
 void Connection::begin_http2(const parked::Http2* inherited) {
@@ -254,28 +259,31 @@ Task<std::optional<Ending>> Connection::shake_hands() {
   }
 }
 
-Task<std::optional<Ending>> Connection::await_request() {
-  bool may_skip_empty_line = used_;  // some clients send one after a body
+std::optional<Instant> Connection::look_for_request(bool& may_skip_empty_line,
+                                                    std::optional<Ending>& ending) {
   while (!banned_) {
     if (client_.input.view() == "\r\n" && std::exchange(may_skip_empty_line, false)) client_.input.consume(2);
     if (is_held_ && !client_.input.empty()) {
       lookahead_.reset();  // which frees the keys that it has claimed
       held_since_ = std::min(held_since_, Clock::now());
-      co_await fiber_.wait(Fiber::kNever);
-      continue;
+      return Fiber::kNever;
     }
-    if (!client_.input.empty()) co_return std::nullopt;
+    if (!client_.input.empty()) return std::nullopt;
     const Io result = client_.try_receive();
     if (result == Io::done) continue;
-    if (result != Io::blocked) co_return result == Io::closed ? Ending::client_closed : Ending::broken;
-    const auto ending = reason_to_leave(Clock::now());
-    if (!ending) {
-      co_await fiber_.wait(idle_deadline());
-    } else if (client_.is_quiet()) {  // a request may have arrived whose event is still queued
-      co_return ending;
+    if (result != Io::blocked) {
+      ending = result == Io::closed ? Ending::client_closed : Ending::broken;
+      return std::nullopt;
+    }
+    const auto reason = reason_to_leave(Clock::now());
+    if (!reason) return idle_deadline();
+    if (client_.is_quiet()) {  // a request may have arrived whose event is still queued
+      ending = reason;
+      return std::nullopt;
     }
   }
-  co_return Ending::banned;
+  ending = Ending::banned;
+  return std::nullopt;
 }
 
 bool Connection::is_eager(bool pipelined) {

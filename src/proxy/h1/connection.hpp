@@ -38,12 +38,14 @@ class Connection final : public ClientConnection {
   /// `state` lasts only until the first wait.
   Task<> run_inherited_websocket(const parked::Connection& state, UniqueFd socket, std::vector<Seat*>& ended);
   Task<Ending> resume_websocket(const parked::Connection& state, UniqueFd socket);
-  Task<Ending> serve();
+  Task<std::optional<Ending>> establish();
+  Task<> end(Ending ending);
   void begin_http2(const parked::Http2* inherited);
   Task<Ending> serve_http2();
   Task<std::optional<Ending>> start_tls_by_name();
   Task<std::optional<Ending>> shake_hands();
-  Task<std::optional<Ending>> await_request();
+  /// Until when to wait for the next request. Nothing once it has begun, or `ending` has been set.
+  std::optional<Instant> look_for_request(bool& may_skip_empty_line, std::optional<Ending>& ending);
   Task<std::optional<Ending>> exchange(bool pipelined);
   Task<> close(Ending ending);
   Task<> discard_input();

@@ -35,6 +35,11 @@ Stream::Stream(Poller& poller, std::unique_ptr<detour::Pipe> pipe)
 
 Stream::~Stream() = default;
 
+Stream::Rare& Stream::rare() {
+  if (!rare_) rare_ = std::make_unique<Rare>();
+  return *rare_;
+}
+
 void Stream::start_tls(TlsSession tls) {
   tls_ = std::make_unique<TlsLayer>(*transport_, std::move(tls), input.view());
   input.consume(input.view().size());
@@ -44,12 +49,12 @@ Task<Io> Stream::handshake(Instant deadline) {
   while (true) {
     Io result = transport_->awaits_turn() ? Io::blocked : transport_->connected();
     if (result == Io::done && tls_) result = tls_->shake_hands(input.for_appending());
-    if (result != Io::blocked || !co_await fiber_->wait(deadline)) co_return result;
+    if (result != Io::blocked || !co_await fiber().wait(deadline)) co_return result;
   }
 }
 
 Io Stream::try_receive() {
-  if (is_aborted_) return Io::failed;
+  if (rare_ && rare_->is_aborted) return Io::failed;
   if (tls_) {
     const Io result = tls_->receive(input.for_appending());
     input.consume(0);  // records without data may have left an empty buffer
@@ -63,10 +68,10 @@ Io Stream::try_receive() {
 }
 
 Task<Io> Stream::receive(Instant deadline) {
-  if (must_give_way()) co_await fiber_->wait(Fiber::kNever);
+  if (must_give_way()) co_await fiber().wait(Fiber::kNever);
   while (true) {
     if (const Io result = try_receive(); result != Io::blocked) co_return result;
-    if (!co_await fiber_->wait(deadline)) co_return Io::blocked;
+    if (!co_await fiber().wait(deadline)) co_return Io::blocked;
   }
 }
 
@@ -83,10 +88,10 @@ Task<Io> Stream::send(std::string_view bytes, Duration patience, const std::func
     const bool other_moved = meanwhile != nullptr && (*meanwhile)();
     const std::uint64_t taken = transport_->acknowledged_bytes();
     const Instant now = Clock::now();
-    if (std::exchange(taken_bytes_, taken) != taken || other_moved) last_taken_ = now;
-    const Instant deadline = last_taken_ + patience;
+    if (std::exchange(rare().taken_bytes, taken) != taken || other_moved) rare().last_taken = now;
+    const Instant deadline = rare().last_taken + patience;
     if (now >= deadline) co_return Io::blocked;
-    co_await fiber_->wait(std::min(deadline, now + kProgressPeriod));
+    co_await fiber().wait(std::min(deadline, now + kProgressPeriod));
   }
 }
 
@@ -94,7 +99,7 @@ Task<bool> Stream::await_delivery(Duration patience) {
   Instant deadline = Clock::now() + patience;
   for (size_t left = unacknowledged_bytes(); left > 0 && !was_reset();) {
     if (Clock::now() >= deadline) co_return false;
-    co_await fiber_->wait(Clock::now());  // acknowledgements raise no event
+    co_await fiber().wait(Clock::now());  // acknowledgements raise no event
     const size_t earlier = std::exchange(left, unacknowledged_bytes());
     if (left < earlier) deadline = Clock::now() + patience;
   }
@@ -114,7 +119,7 @@ void Stream::finish_sending() {
 void Stream::abort() {
   transport_->abort();
   input.consume(input.view().size());
-  is_aborted_ = true;
+  rare().is_aborted = true;
 }
 
 bool Stream::is_closing() const {
@@ -122,11 +127,12 @@ bool Stream::is_closing() const {
 }
 
 const Endpoint& Stream::own_end() {
-  if (own_end_) return *own_end_;
+  std::optional<Endpoint>& known = rare().own_end;
+  if (known) return *known;
   boost::asio::ip::tcp::endpoint own;
   socklen_t size = own.capacity();
   getsockname(socket(), own.data(), &size);
-  return own_end_.emplace(from_asio(own));
+  return known.emplace(from_asio(own));
 }
 
 std::string_view Stream::fingerprint() const {

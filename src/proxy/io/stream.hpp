@@ -43,7 +43,7 @@ class Stream {
   ~Stream();
 
   /// Events wake this fiber, and the Tasks below sleep on it. Null while the stream rests in a pool.
-  void attach(Fiber* fiber) { transport_->attach(fiber_ = fiber); }
+  void attach(Fiber* fiber) { transport_->attach(fiber); }
 
   /// For a stream without TLS so far. What is in `input` begins the handshake.
   void start_tls(TlsSession tls);
@@ -111,13 +111,20 @@ class Stream {
   InputBuffer input;
 
  private:
+  /// What few clients' streams ever need.
+  struct Rare {
+    std::optional<Endpoint> own_end;
+    bool is_aborted = false;
+    std::optional<std::uint64_t> taken_bytes;  // by the peer, when send() last had to wait
+    Instant last_taken;
+  };
+
+  Rare& rare();
+  [[nodiscard]] Fiber& fiber() const { return *transport_->fiber(); }
+
   std::unique_ptr<Transport> transport_;
-  Fiber* fiber_ = nullptr;
   std::unique_ptr<TlsLayer> tls_;
-  std::optional<Endpoint> own_end_;
-  bool is_aborted_ = false;
-  std::optional<std::uint64_t> taken_bytes_;  // by the peer, when send() last had to wait
-  Instant last_taken_;
+  std::unique_ptr<Rare> rare_;
 };
 
 }  // namespace seawall::proxy

@@ -34,6 +34,7 @@ class Transport : protected Poller::Listener {
 
   /// Null while nobody waits, as when the connection rests in a pool.
   void attach(Fiber* fiber) { fiber_ = fiber; }
+  [[nodiscard]] Fiber* fiber() const { return fiber_; }
   /// Makes it a part of `whole`, whose rank and fiber then apply to its events.
   void belong_to(Transport& whole) { whole_ = &whole; }
   /// A handshake's rank lasts until its costly part is done, which is the first write.

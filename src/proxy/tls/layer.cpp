@@ -104,7 +104,7 @@ Io TlsLayer::send(std::string_view& bytes) {
     const Io result = transport_.write_all(rest);
     // The caller sees progress, but one byte stays with it until all has gone.
     const size_t sent =
-        result == Io::done ? unsent_data_ : std::min(size_before - rest.size(), unsent_data_ - 1);
+        result == Io::done ? unsent_data_ : std::min<size_t>(size_before - rest.size(), unsent_data_ - 1);
     bytes.remove_prefix(sent);
     unsent_data_ -= sent;
     unsent_.keep(rest);

@@ -66,7 +66,7 @@ class TlsLayer {
   SharedText fingerprint_;
   Leftover partial_record_;  // at first, what had been received already
   Leftover unsent_;
-  size_t unsent_data_ = 0;  // how much of what send() will be offered again is already sealed
+  std::uint32_t unsent_data_ = 0;  // how much of what send() will be offered again is already sealed
   bool speaks_http2_ = false;
 };
 

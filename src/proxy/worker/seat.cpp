@@ -4,7 +4,7 @@ namespace seawall::proxy {
 
 ClientConnection::ClientConnection(std::shared_ptr<Service> service, const IpAddress& client_address,
                                    Seat& seat)
-    : seat_(seat), fiber_(seat.deadline), service_(std::move(service)), client_address_(client_address) {
+    : seat_(seat), service_(std::move(service)), fiber_(seat.deadline), client_address_(client_address) {
   seat.review_at = Fiber::kNever;
   seat.spared_until = {};
 }

@@ -58,8 +58,8 @@ class ClientConnection {
   ClientConnection(std::shared_ptr<Service> service, const IpAddress& client_address, Seat& seat);
 
   Seat& seat_;
-  Fiber fiber_;
   std::shared_ptr<Service> service_;
+  [[no_unique_address]] Fiber fiber_;
   IpAddress client_address_;
   bool banned_ = false;
   bool is_held_ = false;
