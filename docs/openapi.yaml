@@ -346,6 +346,17 @@ paths:
     get:
       summary: Its request rules and their counts
       responses: *object
+  /v1/nodes/{gateway}/v1/traits/top:
+    parameters: *gateway
+    get:
+      summary: The busiest values of one trait of requests, over the whole mesh
+      description: A value is null until a request with it has reached this gateway, so ask again after 2 s.
+      parameters:
+        - {name: trait, in: query, required: true, schema: {type: string}, example: agent}
+        - {name: count, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 20}}
+      responses:
+        "200": {description: The busiest first, content: {application/json: {schema: {type: array, items: {type: object}}}}}
+        default: *error
   /v1/nodes/{gateway}/v1/account:
     parameters: *gateway
     post:

@@ -8,11 +8,15 @@
 
 #include <optional>
 
-#include "admission/history_table.hpp"
+#include "admission/sources.hpp"
 #include "admission/traits.hpp"
 #include "admission/weight.hpp"
 
 namespace seawall::admission {
+
+constexpr TraitValue value_of(Standing standing) {
+  return value_of(Trait::standing, static_cast<std::uint64_t>(standing));
+}
 
 struct BaselineEntry : HistoryEntry {
   static constexpr double kHistoryS = 600;
@@ -27,21 +31,29 @@ class Baseline : public HistoryTable<BaselineEntry> {
  public:
   /// The sum of all requests.
   static constexpr TraitValue kAll{~kSingleValue};
+  /// The sum of those from sources without a history.
+  static constexpr TraitValue kStrangers{kAll.value - 1};
+  /// The Trait::newcomer of every other request. It is not recorded.
+  static constexpr TraitValue kKnown = value_of(Trait::newcomer, 0);
 
-  /// Requests a second.
+  /// Requests a second, with those that were set aside.
   struct Rates {
     double now = 0;
     double usual = 0;
+    double refused = 0;
   };
 
   using HistoryTable::HistoryTable;
 
-  /// `is_known` says that the request's source is within a history of its own.
-  [[nodiscard]] Weight weigh(const Traits& traits, bool is_known, Instant now) const;
+  [[nodiscard]] Weight weigh(const Traits& traits, Instant now) const;
+  /// Whether what it sends is more like the excess than like the usual mix, whoever sends it.
+  [[nodiscard]] bool is_odd(const Traits& traits, Instant now) const;
 
   /// The sum that stands for a value too rare to be judged alone. Record its activity there too. All new
   /// values of a trait share one, so a flood gains nothing by making them up.
   [[nodiscard]] std::optional<TraitValue> pool_of(TraitValue value, Instant now) const;
+  /// kAll or kStrangers, if its activity belongs there too.
+  static std::optional<TraitValue> total_of(TraitValue value);
   void record(TraitValue value, const Activity& activity, Instant now);
 
   [[nodiscard]] Rates rates(TraitValue value, Instant now) const;
@@ -54,6 +66,8 @@ class Baseline : public HistoryTable<BaselineEntry> {
   [[nodiscard]] std::optional<TraitValue> pool_of(Trait trait, const BaselineEntry& entry) const;
   /// Its excess, as a multiple of its usual count. It is never less than the growth that anybody is allowed.
   [[nodiscard]] double growth(const BaselineEntry& entry) const;
+  /// Its own entry, or its pool's.
+  [[nodiscard]] BaselineEntry read_pooled(TraitValue value, Instant now) const;
 };
 
 }  // namespace seawall::admission

@@ -17,7 +17,7 @@ void tell_busiest(const auto& activities, google::protobuf::RepeatedPtrField<New
   std::vector<std::pair<std::uint64_t, Activity>> all(activities.begin(), activities.end());
   const size_t count = std::min(all.size(), kMostTold);
   std::ranges::nth_element(all, all.begin() + count, std::greater(),
-                           [](const auto& each) { return each.second.asked; });
+                           [](const auto& each) { return each.second.asked + each.second.set_aside; });
   for (const auto& [id, activity] : std::span(all).first(count)) {
     News::Activity& one = *told.Add();
     one.set_id(id);
@@ -26,13 +26,18 @@ void tell_busiest(const auto& activities, google::protobuf::RepeatedPtrField<New
     one.set_refused(activity.refused);
     one.set_rejected(activity.rejected);
     one.set_excused(activity.excused);
+    one.set_set_aside(activity.set_aside);
+    one.set_spared(activity.spared);
   }
 }
 
 Activity activity_of(const News::Activity& told) {
-  const bool is_sane = std::ranges::all_of(
-      std::array{told.asked(), told.served(), told.refused(), told.rejected(), told.excused()}, is_count);
-  return is_sane ? Activity{told.asked(), told.served(), told.refused(), told.rejected(), told.excused()}
+  const bool is_sane =
+      std::ranges::all_of(std::array{told.asked(), told.served(), told.refused(), told.rejected(),
+                                     told.excused(), told.set_aside(), told.spared()},
+                          is_count);
+  return is_sane ? Activity{told.asked(),   told.served(),    told.refused(), told.rejected(),
+                            told.excused(), told.set_aside(), told.spared()}
                  : Activity();
 }
 

@@ -33,6 +33,10 @@ struct Activity {
   float refused = 0;   ///< By a gateway, for lack of room.
   float rejected = 0;  ///< By the application, with a 4xx status.
   float excused = 0;   ///< Refused though they were light. Each invites a retry, which must not count.
+  /// For a trait: not in `asked`, since a rule refused them or their source is behind everybody already.
+  float set_aside = 0;
+  /// For a source: light, although most of what it sends is being refused.
+  float spared = 0;
 
   Activity& operator+=(const Activity& more) {
     asked += more.asked;
@@ -40,10 +44,13 @@ struct Activity {
     refused += more.refused;
     rejected += more.rejected;
     excused += more.excused;
+    set_aside += more.set_aside;
+    spared += more.spared;
     return *this;
   }
   void fade(float kept) {
-    *this = {asked * kept, served * kept, refused * kept, rejected * kept, excused * kept};
+    *this = {asked * kept,   served * kept,    refused * kept, rejected * kept,
+             excused * kept, set_aside * kept, spared * kept};
   }
 
   [[nodiscard]] bool is_mostly_rejected() const { return 2 * rejected > served; }
@@ -118,6 +125,14 @@ class HistoryTable {
     std::ranges::sort(rates, std::greater(), &UsualRate::per_s);
     rates.resize(std::min(rates.size(), most));
     return rates;
+  }
+  /// Of each entry that has been touched since then.
+  [[nodiscard]] std::vector<std::uint64_t> ids_used_since(Instant since) const {
+    std::vector<std::uint64_t> ids;
+    for (const Entry& entry : entries_) {
+      if (entry.id != 0 && entry.updated >= since) ids.push_back(entry.id);
+    }
+    return ids;
   }
   void restore(UsualRate rate, Instant now) { place(rate.id, now).history = rate.per_s * span_s(); }
   /// Takes on the greater age of another table, whose rates are about to be restored.

@@ -40,7 +40,10 @@ struct Request {
   /// For a request of another gateway's client: the weight that it has there.
   std::optional<Weight> guest;
   Traits traits;
-  Standing standing{};  ///< Admission sets it.
+  // Admission sets these:
+  Standing standing{};
+  bool is_from_bot = false;       ///< By its source's behaviour or by its traits. Only reports go by it.
+  bool loses_connection = false;  ///< After its answer.
 
   /// Whether it counts towards its source's and its traits' use. A guest has counted at its home.
   [[nodiscard]] bool is_weighed() const { return !guest && !exempt; }
@@ -66,7 +69,8 @@ struct Decision {
   Instant screened{};        ///< From which its wait counts.
   /// When its whole stay in the mesh is up, whatever it is waiting for. A later refusal would be too late.
   Instant deadline{};
-  Standing standing{};  ///< Its source's, when it was screened.
+  Standing standing{};       ///< Its source's, when it was screened.
+  bool is_from_bot = false;  ///< As in Request.
 
   [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }
 };

@@ -108,10 +108,17 @@ void Shard::close(std::uint64_t connection) {
 
 bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
   if (exempt) return true;
-  const std::optional<Weight> weight = weigher_.weigh_connection(source, now);
+  const auto judged = weigher_.weigh_connection(source, now);
+  if (!judged) return false;
   // Eight connections too many in a few seconds. A client that retries opens fewer.
-  const bool fills_tables = allowance_.short_of_flows && weight >= kChurner + 3;
-  return weight && !fills_tables && strain_.admit_handshake(*weight, now);
+  const bool fills_tables = (allowance_.short_of_flows && judged->weight >= kChurner + 3) ||
+                            (allowance_.short_of_connections && judged->gave_way);
+  // No trait shows before the handshake, so a source's next request is taken to be like its last ones.
+  const Weight weight = judged->gave_way ? std::max(judged->weight, kChurner) : judged->weight;
+  if (!fills_tables && strain_.admit_handshake(weight, now, judged->standing >= Standing::regular))
+    return true;
+  weigher_.count_reset(source);
+  return false;
 }
 
 bool Shard::watch_for_flood(const Request& request, Instant now) {
@@ -159,12 +166,19 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
   } else if (const auto refusal = reason_to_turn_away(request, weight, now)) {
     decision = turn_away(request, weight, *refusal);
   }
-  decision.move_client |= relief.close;
+  decision.move_client |= relief.close || request.loses_connection;
+  decision.is_from_bot = request.is_from_bot;
   decision.is_in_flood = request.is_in_flood;
   decision.screened = now;
   decision.standing = request.standing;
   decision.deadline = now + kLongWait - request.spent;
   return decision;
+}
+
+bool Shard::count_blocked(Request request, Instant now, const TraitTexts& texts) {
+  weigher_.count_blocked(request, now);
+  weigher_.name(request, texts, allowance_.unnamed);
+  return request.loses_connection;
 }
 
 void Shard::request(Request request, Decision screened, OnDecision on_decision, Instant now) {
@@ -564,6 +578,7 @@ std::optional<Summary> Shard::allow(Allowance allowance, Instant now) {
   Summary summary = std::exchange(summary_, {});
   summary.opening = strain_.opening();
   summary.sheds = strain_.sheds();
+  summary.holds_regulars = strain_.holds_regulars();
   weigher_.summarize(summary);
   const bool is_idle = summary.asked.below(kWeights) == 0 && summary.detours == 0 && summary.usage.empty() &&
                        summary.opened.empty() && summary.closed.empty() && summary.opening == 1;

@@ -33,6 +33,8 @@ class Shard {
   /// Call it once for each request, before any work is spent on it. `lag` is how long work is waiting at
   /// present. If it says `go`, pass its result to request() once the request is ready to be sent.
   Decision screen(Request request, Duration lag, Instant now, const TraitTexts* texts = nullptr);
+  /// In place of screen(), for one that a rule has dropped. True if its connection should close.
+  bool count_blocked(Request request, Instant now, const TraitTexts& texts);
   /// Calls back once, now or from serve_one(). After `go`, settle the permit, and call finish().
   void request(Request request, Decision screened, OnDecision on_decision, Instant now);
   /// Takes one whether or not it is free. Follow it with mark_read().

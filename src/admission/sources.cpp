@@ -25,6 +25,28 @@ constexpr std::uint32_t kAnyPool = 6;
 /// Ignored refusals a second on each connection. A pool that is sized for answers never gets near it.
 constexpr float kBanRate = 20;
 
+/// A source that asks so many times what it usually does is no longer explained by its history.
+constexpr double kBeyondAnyPast = 20;
+/// The refusals a second that are worth a rule, if each takes a handshake.
+constexpr double kLeastWaste = 5;
+/// A limit makes a source reconnect. That pays only if it spares about so many refusals for each handshake.
+constexpr double kRefusalsInAHandshake = 20;
+constexpr Duration kPatience = 5s;
+/// For the other clients behind an address to show up, and between their requests.
+constexpr Duration kNeighboursGap = 30s;
+
+/// Its refused tries, a second. Those of light requests are not its fault.
+double waste_of(const SourceEntry& entry) {
+  return (entry.recent.refused - entry.recent.excused + entry.resets + entry.blocked) / kRecentS;
+}
+
+/// Its requests a second that were of use to it.
+double use_of(const SourceEntry& entry) {
+  return std::max(entry.recent.served - (entry.lately.is_mostly_rejected() ? entry.recent.rejected : 0),
+                  0.0F) /
+         kRecentS;
+}
+
 Weight doublings(double excess, int first, int last) {
   return excess <= 1 ? 0 : static_cast<Weight>(std::min<double>(first + std::log2(excess), last));
 }
@@ -51,8 +73,9 @@ std::string_view name_of(Standing standing) {
 void SourceEntry::fade(float age_s, float fast, float past) {
   const float slow = std::exp(-age_s / static_cast<float>(kHistoryS));
   ledger_history *= past;
-  for (float* count : {&handshakes, &eager, &ledger, &ignored_recently}) *count *= fast;
-  for (float* count : {&opened, &repeats, &refused, &ignored}) *count *= slow;
+  for (float* count : {&handshakes, &resets, &blocked, &odd, &plain, &eager, &ledger, &ignored_recently})
+    *count *= fast;
+  for (float* count : {&opened, &let_in, &repeats, &refused, &ignored}) *count *= slow;
   lately.fade(slow);
   floods &= ignored >= kManyIgnored;
 }
@@ -100,12 +123,25 @@ Standing Sources::standing_of(const SourceEntry& entry) const {
 
 Sources::Judgement Sources::judge(SourceId id, const Usage& unreported, Instant now, Random* random) const {
   const SourceEntry entry = read(id.value, now);
-  const Weight weight = weight_of(entry, unreported);
   const double expected = usual(entry.history);
-  if (random != nullptr && weight > 0 && weight < kFlooder && expected > kFree && is_settled() &&
-      random->chance(expected / (entry.demand(expected) + unreported.requests.asked)))
-    return {0, entry.updated < entry.crowd_until ? Standing::occasional : Standing::busy};
-  return {weight, standing_of(entry)};
+  Judgement judged{.weight = weight_of(entry, unreported),
+                   .standing = standing_of(entry),
+                   .has_past = kBeyondAnyPast * expected > entry.recent.asked,
+                   .is_pressing = entry.pressing_since != Instant(),
+                   .is_limited = entry.is_limited()};
+  judged.gave_way = judged.standing < Standing::occasional &&
+                    entry.lately.refused - entry.lately.excused > std::max(entry.lately.served, 0.5F);
+  if (judged.weight == 0) return judged;
+  // They get no more than the address would have had without its bot.
+  if (const double plain = entry.plain + unreported.plain + 1; entry.odd > plain)
+    judged.of_neighbours = doublings(beyond(plain, expected) / kFree, kHeavy, kChurner - 1);
+  if (random != nullptr && judged.weight < kFlooder && expected > kFree && is_settled() &&
+      random->chance(expected / (entry.demand(expected) + unreported.requests.asked))) {
+    judged.weight = 0;
+    judged.standing = entry.updated < entry.crowd_until ? Standing::occasional : Standing::busy;
+    judged.is_earned = true;
+  }
+  return judged;
 }
 
 Weight Sources::weigh_for_ledger(SourceId id, const Usage& unreported, Instant now) const {
@@ -122,8 +158,34 @@ bool Sources::is_banned(SourceId id, Instant now) const {
 void Sources::add(SourceEntry& entry, const Activity& requests) {
   // The mesh may have room while the service that it floods has none.
   const bool gives_way = entry.recent.refused - entry.recent.excused > kFree;
-  entry.add(requests, header_->is_full || entry.floods || gives_way ? 0 : 1);
+  entry.add(requests, header_->is_full || entry.floods || gives_way || entry.is_limited() ? 0 : 1);
   entry.lately += requests;
+  if (entry.first_seen == Instant()) entry.first_seen = entry.updated;
+  if (requests.spared > 0) entry.shared_until = entry.updated + kNeighboursGap;
+}
+
+void Sources::watch_pressure(SourceEntry& entry) const {
+  const bool presses =
+      waste_of(entry) > std::max(use_of(entry), kLeastWaste + kBeyondAnyPast * entry.history / span_s());
+  if (!presses || entry.pressing_since == Instant())
+    entry.pressing_since = presses ? entry.updated : Instant();
+}
+
+std::optional<std::uint32_t> Sources::limit_for(SourceId id, std::uint32_t pool, Instant now) {
+  const SourceEntry* found = find(id.value);
+  if (found == nullptr || found->pressing_since == Instant()) return std::nullopt;
+  SourceEntry& entry = place(id.value, now);
+  const bool was_there = entry.pressing_since - entry.first_seen > kPatience && entry.limited == Instant();
+  if (now - std::max(entry.pressing_since, entry.limited) < (was_there ? kNeighboursGap : kPatience) ||
+      now < std::max(entry.shared_until, entry.banned_until))
+    return std::nullopt;
+  const double limit = 1 + entry.history / span_s() + kGrowth * use_of(entry);
+  // A pool whose requests the application accepts may be a merchant's, however many of them find no room.
+  const bool churns = entry.let_in > kOpenedForEachRepeat * entry.repeats + 2 * (pool + 1);
+  const bool is_unwanted = entry.lately.is_mostly_rejected() || entry.blocked > entry.recent.asked;
+  if (!churns && (!is_unwanted || waste_of(entry) < kRefusalsInAHandshake * limit)) return std::nullopt;
+  entry.limited = now;
+  return static_cast<std::uint32_t>(std::lround(limit));
 }
 
 Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now) {
@@ -133,6 +195,12 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
   entry.ledger_history += header_->is_full ? 0 : usage.ledger_stored;
   entry.handshakes += usage.handshakes;
   entry.opened += usage.handshakes;
+  entry.let_in += usage.handshakes - usage.resets;
+  entry.resets += usage.resets;
+  entry.blocked += usage.blocked;
+  entry.odd += usage.odd;
+  entry.plain += usage.plain;
+  watch_pressure(entry);
   entry.eager += usage.eager;
   entry.repeats += usage.repeats;
   const float eagerness =
@@ -151,7 +219,7 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
   const bool relentless = entry.ignored_recently > kBanRate * kRecentS * std::max(pool, 1U);
   entry.floods = ignores && (pool <= kSmallPool || relentless);
   if (!entry.floods || now < entry.banned_until) return Finding::none;
-  if (relentless) {
+  if (relentless && now >= entry.shared_until) {
     entry.banned_until = now + kBan;
     return Finding::ban;
   }

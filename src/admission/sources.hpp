@@ -19,6 +19,10 @@ IpAddress address_of(SourceId source);
 struct Usage {
   Activity requests;
   float handshakes = 0;
+  float resets = 0;   ///< Those of them that were refused.
+  float blocked = 0;  ///< Requests that a rule dropped. They are not in `requests`.
+  float odd = 0;      ///< This and the next divide its heavy requests by Baseline::is_odd().
+  float plain = 0;
   float repeats = 0;       ///< Requests on connections that had been used before.
   float eager = 0;         ///< Those of them that came the moment that the last had its answer.
   float ignored = 0;       ///< Refusals after which it asked again at once.
@@ -44,19 +48,29 @@ std::string_view name_of(Standing standing);
 struct SourceEntry : HistoryEntry {
   /// Use counts as history for about this long.
   static constexpr double kHistoryS = 120;
+  static constexpr Duration kLimitLasts = 1min;
 
+  Instant first_seen;
   Instant banned_until;
+  Instant pressing_since;  ///< While most of its tries, and far more than it usually makes, are refused.
+  Instant shared_until;    ///< Meanwhile some were light, so others are behind this address too.
+  Instant limited;         ///< When the sites were last told to.
   Instant told;
   Instant crowd_until;
   float ledger_history = 0;
   // These fade over kRecentS:
   float handshakes = 0;
+  float resets = 0;
+  float blocked = 0;
+  float odd = 0;
+  float plain = 0;
   float eager = 0;
   float ledger = 0;
   float ignored_recently = 0;
   // And these over kHistoryS, with room or without:
   Activity lately;
   float opened = 0;  ///< Connections.
+  float let_in = 0;  ///< Those of them that were not refused.
   float repeats = 0;
   float refused = 0;
   float ignored = 0;
@@ -65,6 +79,7 @@ struct SourceEntry : HistoryEntry {
   bool floods = false;
 
   void fade(float age_s, float fast, float past);
+  [[nodiscard]] bool is_limited() const { return limited != Instant() && updated < limited + kLimitLasts; }
   [[nodiscard]] std::pair<bool, float> notability(Instant now) const {
     return {now < banned_until, lately.asked / 8 + recent.asked + handshakes + history + ignored};
   }
@@ -82,6 +97,14 @@ class Sources : public HistoryTable<SourceEntry> {
   struct Judgement {
     Weight weight = 0;
     Standing standing = Standing::unseen;
+    /// For a request that is not odd, from a source whose heavy ones mostly are. It is judged with its like
+    /// alone.
+    Weight of_neighbours = kFlooder;
+    bool is_earned = false;    ///< It is light only by the draw.
+    bool has_past = false;     ///< Its history is not negligible beside what it asks now.
+    bool gave_way = false;     ///< It has no history, and most of its requests have been refused as heavy.
+    bool is_pressing = false;  ///< As in SourceEntry.
+    bool is_limited = false;
   };
 
   using HistoryTable::HistoryTable;
@@ -99,6 +122,9 @@ class Sources : public HistoryTable<SourceEntry> {
   /// `pool` is the most connections that it has had open at once. Says when a flooder is worth telling other
   /// gateways about.
   Finding record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now);
+  /// Call it after record(). If refusing this source has become the sites' work, it gives the new connections
+  /// a second that they should still pass: a little more than it is being served.
+  std::optional<std::uint32_t> limit_for(SourceId id, std::uint32_t pool, Instant now);
   /// Its requests at another gateway.
   void record(SourceId id, const Activity& requests, Instant now) { add(place(id.value, now), requests); }
   /// Whether it holds many more connections here than it sends requests a second, as a NAT does. Its next
@@ -115,6 +141,7 @@ class Sources : public HistoryTable<SourceEntry> {
 
  private:
   void add(SourceEntry& entry, const Activity& requests);
+  void watch_pressure(SourceEntry& entry) const;
   [[nodiscard]] Weight weight_of(const SourceEntry& entry, const Usage& unreported) const;
   [[nodiscard]] Standing standing_of(const SourceEntry& entry) const;
 };

@@ -25,6 +25,7 @@ constexpr int kTicksOfGrowth = 4;
 constexpr double kFastGrowth = 0.1;
 constexpr int kTicksToEnd = 5;
 constexpr double kLeastChurners = 10;  // handshakes a second
+constexpr double kFewRegulars = 20;    // likewise
 
 double way_between(Duration lag, Duration from, Duration to) {
   return std::clamp(to_seconds(lag - from) / to_seconds(to - from), 0.0, 1.0);
@@ -47,7 +48,8 @@ Strain::Relief Strain::relieve(Duration lag, Weight weight) {
   seen_.total_lag += lag;
   seen_.delayed += lag > kDelayed ? 1 : 0;
   seen_.late += lag > kLate ? 1 : 0;
-  if (weight >= level_) return {.refuse = true};
+  // If refusing them has not been enough, they must come back through the ration of handshakes.
+  if (weight >= level_) return {.refuse = true, .close = ticks_left_ > 0};
   seen_.heaviest = std::max(seen_.heaviest, weight);
   if (ticks_left_ == 0) return {};
   if (lag >= kHopeless) return {.refuse = comes_due(refusals_owed_, kRefusedWhenHopeless), .close = true};
@@ -61,7 +63,16 @@ double Strain::closing_share(Duration lag) const {
   return growth_ < -kFastGrowth ? 0 : way_between(lag, kVeryLate, kHopeless);
 }
 
-bool Strain::admit_handshake(Weight weight, Instant now) {
+bool Strain::admit_handshake(Weight weight, Instant now, bool is_regular) {
+  const bool passes = is_regular && weight < kHeavy && !holds_regulars_ &&
+                      std::max(seen_.handshake_lag, handshake_lag_) <= kLongestHandshakeLag;
+  if (!passes && !has_time_for(weight, now)) return false;
+  ++seen_.handshakes;
+  seen_.regulars += is_regular ? 1 : 0;
+  return true;
+}
+
+bool Strain::has_time_for(Weight weight, Instant now) {
   // Under lasting strain their pace can still fall, and their first requests wait too.
   const Duration longest = valve_.is_engaged() ? kHopeless : kLongestHandshakeLag;
   if (weight >= level_ || std::max(seen_.handshake_lag, handshake_lag_) > longest) return false;
@@ -80,6 +91,16 @@ void Strain::note_input_lag(Duration lag) {
 
 double Strain::opening() const {
   return ticks_left_ > 0 || handshake_lag_ > kHopeless ? 0 : valve_.opening();
+}
+
+// Once held they no longer show how many they are, so they stay held until the door is open.
+void Strain::watch_regulars(const Seen& seen, Duration elapsed) {
+  handshake_rate_.add(seen.handshakes / to_seconds(elapsed), elapsed);
+  regular_rate_.add(seen.regulars / to_seconds(elapsed), elapsed);
+  fastest_handshakes_ =
+      std::max(handshake_rate_.value, fastest_handshakes_ * std::exp(-to_seconds(elapsed) / 60));
+  holds_regulars_ = valve_.is_engaged() &&
+                    (holds_regulars_ || regular_rate_.value > kFewRegulars + fastest_handshakes_ / 2);
 }
 
 void Strain::tick(Duration elapsed) {
@@ -116,6 +137,7 @@ void Strain::tick(Duration elapsed) {
   valve_.update(std::max(mean_lag_s / to_seconds(kDelayed),
                          to_seconds(handshake_lag_) / to_seconds(kRationedHandshakeLag)),
                 elapsed);
+  watch_regulars(seen, elapsed);
 }
 
 }  // namespace seawall::admission

@@ -10,6 +10,7 @@
 //    answers them. Once requests wait for a second it closes all and refuses most, until those that are left
 //    can be served.
 // From then on, or once handshakes wait for a second, a Valve lets in as many newcomers as there is time for.
+// Regulars pass it, unless they are the crowd.
 #pragma once
 
 #include "admission/average.hpp"
@@ -27,7 +28,7 @@ class Strain {
 
   /// Call it for each request, before any work is spent on it. `lag` is how long work is waiting at present.
   Relief relieve(Duration lag, Weight weight);
-  bool admit_handshake(Weight weight, Instant now);
+  bool admit_handshake(Weight weight, Instant now, bool is_regular = false);
   /// How long a handshake would wait for other work. It keeps newcomers out, and never refuses a request.
   void note_handshake_lag(Duration lag) { seen_.handshake_lag = std::max(seen_.handshake_lag, lag); }
   /// The same for packets in the shard's socket. That wait may hold a pause, so it is believed only as
@@ -39,6 +40,8 @@ class Strain {
   [[nodiscard]] bool sheds() const { return level_ < kWeights || refused_churners_; }
   /// How far the door may be open.
   [[nodiscard]] double opening() const;
+  /// Whether regulars are a large part of its handshakes, so that the door must hold for them too.
+  [[nodiscard]] bool holds_regulars() const { return holds_regulars_; }
 
  private:
   /// Counts of the present tick.
@@ -46,7 +49,9 @@ class Strain {
     int requests = 0;
     int delayed = 0;
     int late = 0;
-    int churners = 0;  ///< Handshakes that were admitted.
+    int handshakes = 0;  ///< That were admitted, like the next two.
+    int regulars = 0;
+    int churners = 0;
     bool refused_churners = false;
     Weight heaviest = 0;
     Duration handshake_lag{};
@@ -54,6 +59,8 @@ class Strain {
     Duration total_lag{};
   };
 
+  [[nodiscard]] bool has_time_for(Weight weight, Instant now);
+  void watch_regulars(const Seen& seen, Duration elapsed);
   [[nodiscard]] double closing_share(Duration lag) const;
 
   Seen seen_;
@@ -66,6 +73,10 @@ class Strain {
   Average churner_rate_;
   double most_churners_ = HUGE_VAL;  ///< Handshakes a second.
   bool refused_churners_ = false;
+  Average handshake_rate_;
+  Average regular_rate_;
+  double fastest_handshakes_ = 0;  ///< A second, within about a minute.
+  bool holds_regulars_ = false;
   double level_ = kWeights;  ///< Weights from here up are refused.
   int delayed_ticks_ = 0;    ///< In a row.
   int late_ticks_ = 0;

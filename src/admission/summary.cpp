@@ -10,7 +10,7 @@ concept Is = std::same_as<std::remove_const_t<T>, Plain>;
 
 void visit(auto& each, Is<Summary> auto& summary) {
   each(summary.asked, summary.first_requests, summary.detours, summary.guests, summary.opening, summary.sheds,
-       summary.usage, summary.traits, summary.texts, summary.opened, summary.closed);
+       summary.holds_regulars, summary.usage, summary.traits, summary.texts, summary.opened, summary.closed);
 }
 
 void visit(auto& each, Is<Summary::TraitText> auto& named) {
@@ -28,8 +28,9 @@ void visit(auto& each, const std::pair<const size_t, Allowance::Service>& entry)
 
 void visit(auto& each, Is<Allowance> auto& allowance) {
   each(allowance.headroom_from, allowance.headroom, allowance.overloaded, allowance.refuse_flooders,
-       allowance.short_of_flows, allowance.crowded_by_flows, allowance.moving_share, allowance.services,
-       allowance.evicted, allowance.swamped, allowance.is_short, allowance.unnamed);
+       allowance.short_of_connections, allowance.short_of_flows, allowance.crowded_by_flows,
+       allowance.moving_share, allowance.services, allowance.evicted, allowance.swamped, allowance.is_short,
+       allowance.unnamed);
 }
 
 struct Encoder {

@@ -35,8 +35,9 @@ struct Summary {
   std::int32_t first_requests = 0;  ///< Light ones.
   std::uint32_t detours = 0;
   std::uint32_t guests = 0;
-  double opening = 1;  ///< How far its CPU lets the door be open.
-  bool sheds = false;  ///< It is short of CPU for the heaviest sources.
+  double opening = 1;           ///< How far its CPU lets the door be open.
+  bool sheds = false;           ///< It is short of CPU for the heaviest sources.
+  bool holds_regulars = false;  ///< As in Strain.
   std::vector<SourceUsage> usage;
   std::vector<TraitUsage> traits;
   std::vector<TraitText> texts;  ///< For Allowance::unnamed.
@@ -76,6 +77,7 @@ struct Allowance {
   bool overloaded = false;  ///< Light demand has exceeded the caps for longer than a burst would.
   bool swamped = false;     ///< By so much that closing the door will not mend it.
   bool refuse_flooders = false;
+  bool short_of_connections = false;   ///< Sockets or flow entries are filling up.
   bool short_of_flows = false;         ///< The sites' tables are nearly full.
   bool crowded_by_flows = false;       ///< They are so even without the connections that have closed.
   double moving_share = 0;             ///< Of the answers, after which the connection should close.

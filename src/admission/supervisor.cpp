@@ -91,6 +91,7 @@ void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instan
   since_tick_.asked += summary.asked;
   since_tick_.first_requests += summary.first_requests;
   since_tick_.sheds |= summary.sheds;
+  if (summary.holds_regulars) regulars_held_until_ = now + 5 * kTickPeriod;
   since_tick_.detours += summary.detours;
   since_tick_.guests += summary.guests;
   for (const auto& [source, usage] : summary.usage) {
@@ -104,12 +105,20 @@ void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instan
       gossip_.add_crowd(source);
     }
     const Sources::Finding finding = sources().record(source, counted, pool, now);
-    if (finding == Sources::Finding::ban) bans_.push_back(source);
+    if (finding == Sources::Finding::ban) bans_.push_back({source});
+    if (usage.requests.refused + usage.resets + usage.blocked > 0 && limits_sources()) {
+      if (const auto limit = sources().limit_for(source, pool, now)) bans_.push_back({source, limit});
+    }
     if (finding != Sources::Finding::none && flooders_.size() < kMostFloodersToTell)
       flooders_.push_back(source);
   }
   record_traits(summary, now);
   for (const std::uint64_t connection : summary.closed) sockets_.close(connection << kShardBits | shard);
+}
+
+// Clients whose connections a gateway closes or turns away look like churners for no fault of their own.
+bool Supervisor::limits_sources() const {
+  return !counts_only_ && !door_.closed() && !conditions_.withdrawn && !is_short_of_connections();
 }
 
 void Supervisor::record_traits(const Summary& summary, Instant now) {
@@ -120,11 +129,11 @@ void Supervisor::record_traits(const Summary& summary, Instant now) {
   };
   for (const auto& [value, activity] : summary.traits) {
     if (const auto pool = histories_.baseline.pool_of(value, now)) sums[*pool] += activity;
-    if (trait_of(value) == Trait::route) sums[Baseline::kAll] += activity;
+    if (const auto total = Baseline::total_of(value)) sums[*total] += activity;
   }
   for (const auto& [sum, activity] : sums) record(sum, activity);
   for (const auto& [value, activity] : summary.traits) record(value, activity);
-  for (const auto& [value, text] : summary.texts) outgrown_.name(value, {text.begin(), text.end()});
+  for (const auto& [value, text] : summary.texts) traits_.name(value, {text.begin(), text.end()});
 }
 
 void Supervisor::count_time(const Load& mesh, bool sheds, Duration elapsed) {
@@ -140,7 +149,7 @@ void Supervisor::count_time(const Load& mesh, bool sheds, Duration elapsed) {
 
 void Supervisor::share_histories(Orders& orders, Instant now) {
   orders.news = gossip_.take(now);
-  if (orders.news) outgrown_.review(*orders.news, histories_.baseline, now);
+  if (orders.news) traits_.review(*orders.news, now);
   for (auto& [id, peer] : peers_) {
     if (!peer.is_fresh(now) || now < peer.next_bequest ||
         !should_inherit(peer.report.baseline_age_s(), histories_.baseline.age_s()))
@@ -397,6 +406,11 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   sources().set_under_attack(now < busy_until_ &&
                              loads.mesh.demand.by_weight[kFlooder] > (1 - kBusyLoad) * loads.mesh.home);
 
+  const bool short_of_connections = std::max(sockets_.count() / max_connections_,
+                                             (all.connections + all.lingering) / max_flows_) > kFilling &&
+                                    !counts_only_;
+  if (short_of_connections) short_until_ = now + kShortageLasts;
+
   Orders orders{.bans = std::exchange(bans_, {}), .evictions = choose_evictions(all.connections, now)};
   for (const auto& [id, peer] : peers_) orders.reports.emplace_back(id, own);
   share_histories(orders, now);
@@ -406,12 +420,13 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   orders.allowance = {.headroom = static_cast<int>(std::lround(
                           std::sqrt(std::max(0.0, demand_.below(kHeavy))) * (has_flooders ? 0.75 : 0.5))),
                       .refuse_flooders = refuse_flooders_,
+                      .short_of_connections = short_of_connections,
                       .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,
                       .crowded_by_flows = all.connections > kCrowded * max_flows_,
                       .moving_share = door_.moving_share(),
                       .evicted = sockets_.losing_many(),
                       .is_short = is_short(),
-                      .unnamed = outgrown_.unnamed()};
+                      .unnamed = traits_.unnamed()};
   for (size_t service = 0; service < services_.size(); ++service)
     orders.allowance.services[services_[service].number] =
         terms_for(service, own, origins, tick.elapsed, now);
@@ -431,7 +446,7 @@ flows::Room Supervisor::room() const {
   if (own_fullness >= kNearlyFull) return {};
   flows::Room room = door_.room();
   if (conditions_.withdrawn || own_fullness > kCrowded) room.wanted = 0;
-  room.takes_regulars = !conditions_.withdrawn && share_.home() > 0 && opening_ == 1;
+  room.takes_regulars = !conditions_.withdrawn && share_.home() > 0 && last_tick_ >= regulars_held_until_;
   return room;
 }
 

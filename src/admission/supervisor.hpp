@@ -7,10 +7,10 @@
 #include "admission/counts.hpp"
 #include "admission/door.hpp"
 #include "admission/gossip.hpp"
-#include "admission/outgrown.hpp"
 #include "admission/share.hpp"
 #include "admission/sockets.hpp"
 #include "admission/summary.hpp"
+#include "admission/trait_watch.hpp"
 
 namespace seawall::admission {
 
@@ -21,12 +21,20 @@ class Supervisor {
     std::uint64_t connection = 0;
   };
 
+  struct Ban {
+    SourceId source;
+    std::optional<std::uint32_t>
+        limit;  ///< If set, the sites should only limit its new connections to so many a second.
+
+    [[nodiscard]] Duration lifetime() const { return limit ? SourceEntry::kLimitLasts : Sources::kBan; }
+  };
+
   struct Orders {
     Allowance allowance;                             ///< For every shard.
     std::vector<std::pair<NodeId, Report>> reports;  ///< To be sent as datagrams.
     std::optional<News> news;                        ///< For each gateway that gets a report.
     std::vector<NodeId> heirs;                       ///< They should be sent whole_histories().
-    std::vector<SourceId> bans;
+    std::vector<Ban> bans;
     /// Connections to close. They count until they have.
     std::vector<Eviction> evictions;
   };
@@ -56,11 +64,9 @@ class Supervisor {
 
   Histories& histories() { return histories_; }
   Sources& sources() { return histories_.sources; }
-  /// The trait values of this gateway's clients that have outgrown their baseline, with room or without.
-  [[nodiscard]] std::vector<Outgrown::Value> outgrown(Instant now) const {
-    return outgrown_.list(histories_.baseline, now);
-  }
-  /// Whether room of any kind is short, so that those give way.
+  TraitWatch& traits() { return traits_; }
+  [[nodiscard]] const TraitWatch& traits() const { return traits_; }
+  /// Whether room of any kind is short, so that outgrown traits give way.
   [[nodiscard]] bool is_short() const { return last_tick_ < short_until_; }
   Sockets& sockets() { return sockets_; }
   [[nodiscard]] flows::Room room() const;
@@ -96,6 +102,7 @@ class Supervisor {
     double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
   };
 
+  [[nodiscard]] bool limits_sources() const;
   void record_traits(const Summary& summary, Instant now);
   void count_time(const Load& mesh, bool sheds, Duration elapsed);
   void share_histories(Orders& orders, Instant now);
@@ -127,7 +134,7 @@ class Supervisor {
   Counts& counts_;
   Histories histories_;
   Gossip gossip_;
-  Outgrown outgrown_;
+  TraitWatch traits_{histories_.baseline};
   Sockets sockets_;
   Share share_;
   Door door_;
@@ -136,7 +143,7 @@ class Supervisor {
 
   Instant last_tick_;
   Summary since_tick_;  ///< The counts of all shards.
-  std::vector<SourceId> bans_;
+  std::vector<Ban> bans_;
   std::vector<SourceId> flooders_;
   Demand demand_;
   Average latest_demand_{0.15};
@@ -152,6 +159,7 @@ class Supervisor {
   Instant busy_until_;  ///< Without its flooders.
   Instant filling_until_;
   Instant short_until_;
+  Instant regulars_held_until_;
   int unread_before_ = 0;
   bool refuse_flooders_ = false;
 };

@@ -1,7 +1,8 @@
 #include "admission/supervisor_end.hpp"
 
-#include <absl/strings/escaping.h>
 #include <spdlog/spdlog.h>
+
+#include "admission/trait_status.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -61,6 +62,9 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
   node.add_need("a mesh.toml in which its siblings leave it its share",
                 [this] { return allotment_.is_whole() || !allotment_.is_disputed(); });
   node.add_need("a share of its origin's cap", [this] { return supervisor_.share().total() > 0; });
+  node.api().add_json("GET", "/v1/traits/top", [this](const http::Request& request) {
+    return describe_busiest(supervisor_.traits(), request, Clock::now());
+  });
   node.add_status("cap", [this] { return status(); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
@@ -173,7 +177,7 @@ void SupervisorEnd::tick() {
   const Supervisor::Orders orders = supervisor_.tick(now);
   suspects_.tick(now);
   tell_gateways(orders, now);
-  for (const SourceId source : orders.bans) on_ban_(address_of(source), Sources::kBan);
+  for (const Supervisor::Ban& ban : orders.bans) on_ban_(ban);
   instruct_shards(orders);
   if (const auto summary = own_shard_.allow(orders.allowance, now))
     supervisor_.handle_summary(kSupervisorsShard, *summary, now);
@@ -215,29 +219,23 @@ http::Json SupervisorEnd::status() const {
   http::Json bots = http::Json::array();
   for (const auto& [source, per_s] : suspects_.top())
     bots.push_back({{"source", address_of(source).to_string()}, {"per_s", per_s}});
-  http::Json outgrown = http::Json::array();
-  for (const auto& [value, text, rates] : supervisor_.outgrown(Clock::now())) {
-    outgrown.push_back({{"trait", kTraitNames[index_of(trait_of(value))]},
-                        {"value", absl::CHexEscape(text)},
-                        {"per_s", std::round(rates.now)},
-                        {"usual_per_s", std::round(rates.usual)}});
-  }
-  return {{"share_rps", supervisor_.share().total()},
-          {"usable_rps", usable_rps()},
-          {"awaits_confirmations", awaits_confirmations()},
-          {"unread", counts_[Counts::kUnread]},
-          {"home_rps", supervisor_.share().home()},
-          {"inherited_rps", supervisor_.share().inherited()},
-          {"demand_rps", std::round(supervisor_.demand())},
-          {"waiting", counts_[Counts::kWaiting]},
-          {"door_open", !supervisor_.door().closed()},
-          {"granted", counters().granted},
-          {"refused", counters().refused},
-          {"shed", counters().shed},
-          {"top_bots", bots},
-          {"short_of_room", supervisor_.is_short()},
-          {"outgrown", outgrown},
-          {"hosts", own_shard_.hosts()}};
+  http::Json status{{"share_rps", supervisor_.share().total()},
+                    {"usable_rps", usable_rps()},
+                    {"awaits_confirmations", awaits_confirmations()},
+                    {"unread", counts_[Counts::kUnread]},
+                    {"home_rps", supervisor_.share().home()},
+                    {"inherited_rps", supervisor_.share().inherited()},
+                    {"demand_rps", std::round(supervisor_.demand())},
+                    {"waiting", counts_[Counts::kWaiting]},
+                    {"door_open", !supervisor_.door().closed()},
+                    {"granted", counters().granted},
+                    {"refused", counters().refused},
+                    {"shed", counters().shed},
+                    {"top_bots", bots},
+                    {"short_of_room", supervisor_.is_short()},
+                    {"hosts", own_shard_.hosts()}};
+  status.update(describe_traits(supervisor_.traits(), Clock::now()));
+  return status;
 }
 
 void SupervisorEnd::collect(node::Metrics& metrics) const {

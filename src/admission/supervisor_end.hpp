@@ -16,7 +16,7 @@ namespace seawall::admission {
 
 class SupervisorEnd {
  public:
-  using OnBan = std::function<void(const IpAddress& source, Duration lifetime)>;
+  using OnBan = std::function<void(const Supervisor::Ban& ban)>;
 
   SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_ban);
 

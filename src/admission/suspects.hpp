@@ -7,9 +7,6 @@
 
 namespace seawall::admission {
 
-/// From this weight up, a source ignores refusals or opens far more connections than a client's retries do.
-constexpr Weight kBot = kChurner + 3;
-
 class Suspects {
  public:
   struct Rate {

@@ -18,15 +18,16 @@ enum class Trait : std::uint8_t {
   fingerprint,   ///< The JA4 of the TLS hello.
   header_order,  ///< The fields' names, as they were spelled.
   agent,
-  software,    ///< The last three together.
-  network,     ///< An IPv4 /16 or an IPv6 /32.
-  connection,  ///< Whether it is the first on its connection. Admission sets this and the next.
+  software,  ///< The last three together.
+  network,   ///< An IPv4 /16 or an IPv6 /32.
+  newcomer,  ///< Its software and route, if its source has no history. Admission sets this and the next two.
+  connection,  ///< Whether it is the first on its connection.
   standing,    ///< Its source's Standing.
 };
 
 constexpr auto kTraitNames =
     std::to_array<std::string_view>({"route", "shape", "credential", "fingerprint", "header_order", "agent",
-                                     "software", "network", "connection", "standing"});
+                                     "software", "network", "newcomer", "connection", "standing"});
 constexpr size_t kTraits = kTraitNames.size();
 
 constexpr size_t index_of(Trait trait) {

@@ -9,9 +9,13 @@ constexpr size_t kMostSources = 4096;
 constexpr size_t kMostTraitValues = 16'384;
 constexpr std::uint64_t kFurtherValues = ~std::uint64_t{0};
 constexpr size_t kMostTextBytes = 512;
+/// From here up, a request's traits put the odds that it belongs to the excess at eight to one or more.
+constexpr Weight kSuspect = kHeavy + 3;
 
 Traits all_traits_of(const Request& request) {
   Traits traits = request.traits;
+  if (request.standing < Standing::occasional)
+    traits.set(Trait::newcomer, traits[Trait::software].value ^ std::rotl(traits[Trait::route].value, 17));
   traits.set(Trait::connection, request.first ? 1 : 0);
   traits.set(Trait::standing, static_cast<std::uint64_t>(request.standing));
   return traits;
@@ -25,6 +29,7 @@ Usage& Weigher::usage_of(SourceId source) {
 
 void Weigher::count_traits(const Traits& traits, const Activity& activity) {
   for (const TraitValue value : traits) {
+    if (value == Baseline::kKnown) continue;
     const bool fits = traits_.size() < kMostTraitValues || traits_.contains(value);
     traits_[fits ? value : value_of(trait_of(value), kFurtherValues)] += activity;
   }
@@ -37,22 +42,48 @@ Weight Weigher::weigh(Request& request, const Allowance& allowance, Random& rand
   usage.repeats += request.first ? 0 : 1;
   usage.eager += request.eager ? 1 : 0;
   usage.ignored += request.eager && request.follows_refusal ? 1 : 0;
-  const auto [weight, standing] = histories_.sources.judge(request.source, usage, now, &random);
-  request.standing = standing;
-  // It is behind everybody already, and must not make those who look like it suspect.
-  if (weight >= kChurner) return weight;
+  const Sources::Judgement judged = histories_.sources.judge(request.source, usage, now, &random);
+  Weight weight = judged.weight;
+  request.standing = judged.standing;
+  if (weight >= kHeavy && allowance.is_short) {
+    const bool is_odd = histories_.baseline.is_odd(request.traits, now);
+    ++(is_odd ? usage.odd : usage.plain);
+    if (!is_odd && !request.eager && judged.of_neighbours < weight) {
+      weight = judged.of_neighbours;
+      request.standing = Standing::seen;
+    }
+  }
+  request.is_from_bot = weight >= kBot;
 
+  // One that is behind everybody already must not make those who look like it suspect.
   const Traits traits = all_traits_of(request);
-  count_traits(traits, {.asked = 1});
-  if (!allowance.is_short) return weight;
-  const Weight of_traits = histories_.baseline.weigh(traits, standing >= Standing::occasional, now);
-  return of_traits != kNewcomer || allowance.swamped ? std::max(weight, of_traits) : weight;
+  count_traits(traits, weight >= kChurner ? Activity{.set_aside = 1} : Activity{.asked = 1});
+  if (weight < kChurner && allowance.is_short) {
+    const Weight of_traits = histories_.baseline.weigh(traits, now);
+    // A merchant whose business has shot up has traits that have outgrown their baseline too.
+    request.is_from_bot = of_traits >= kSuspect && (weight < kHeavy || !judged.has_past);
+    if (of_traits != kNewcomer || allowance.swamped) weight = std::max(weight, of_traits);
+  }
+  if (judged.is_pressing && weight < kHeavy && !judged.is_earned) ++usage.requests.spared;
+  // A busy pool that is mostly served makes good use of its connections, whatever it looks like.
+  const bool wastes_socket = request.is_from_bot && (judged.weight < kHeavy || judged.gave_way);
+  request.loses_connection =
+      (judged.is_limited && weight >= kHeavy) || (allowance.short_of_connections && wastes_socket);
+  return weight;
 }
 
 void Weigher::count(const Request& request, Weight weight, const Activity& activity) {
   if (!request.is_weighed()) return;
   usage_of(request.source).requests += activity;
-  if (weight < kChurner) count_traits(all_traits_of(request), activity);
+  if (weight < kChurner || activity.refused > 0) count_traits(all_traits_of(request), activity);
+}
+
+void Weigher::count_blocked(Request& request, Instant now) {
+  ++usage_of(request.source).blocked;
+  const Sources::Judgement judged = histories_.sources.judge(request.source, {}, now);
+  request.standing = judged.standing;
+  request.loses_connection = judged.is_limited;
+  count_traits(all_traits_of(request), {.refused = 1, .set_aside = 1});
 }
 
 void Weigher::name(const Request& request, const TraitTexts& texts, std::vector<TraitValue>& unnamed) {
@@ -60,18 +91,20 @@ void Weigher::name(const Request& request, const TraitTexts& texts, std::vector<
   std::erase_if(unnamed, [&, traits = all_traits_of(request)](TraitValue value) {
     const Trait trait = trait_of(value);
     if (traits[trait] != value) return false;
-    std::string text = texts.text_of(trait).substr(0, kMostTextBytes);
+    std::string text = texts.text_of(trait);
+    if (trait == Trait::newcomer) text = texts.text_of(Trait::route) + "; " + texts.text_of(Trait::agent);
     if (trait == Trait::connection) text = request.first ? "new" : "used";
     if (trait == Trait::standing) text = name_of(request.standing);
+    text.resize(std::min(text.size(), kMostTextBytes));
     texts_.push_back({value, {text.begin(), text.end()}});
     return true;
   });
 }
 
-std::optional<Weight> Weigher::weigh_connection(SourceId source, Instant now) {
+std::optional<Sources::Judgement> Weigher::weigh_connection(SourceId source, Instant now) {
   ++usage_of(source).handshakes;
   if (histories_.sources.is_banned(source, now)) return std::nullopt;
-  return histories_.sources.judge(source, {}, now).weight;
+  return histories_.sources.judge(source, {}, now);
 }
 
 Weight Weigher::weigh_for_ledger(SourceId source, float cost, Instant now) {

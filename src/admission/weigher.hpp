@@ -15,11 +15,14 @@ class Weigher {
   Weight weigh(Request& request, const Allowance& allowance, Random& random, Instant now);
   /// What has become of a request that was given this weight.
   void count(const Request& request, Weight weight, const Activity& activity);
+  /// In place of weigh(), for one that a rule has dropped.
+  void count_blocked(Request& request, Instant now);
   /// Takes those of `unnamed` that the request has off that list, and notes their texts.
   void name(const Request& request, const TraitTexts& texts, std::vector<TraitValue>& unnamed);
 
   /// It counts the handshake. Nothing for a source that is banned.
-  std::optional<Weight> weigh_connection(SourceId source, Instant now);
+  std::optional<Sources::Judgement> weigh_connection(SourceId source, Instant now);
+  void count_reset(SourceId source) { ++usage_of(source).resets; }
   Weight weigh_for_ledger(SourceId source, float cost, Instant now);
   void count_stored(SourceId source, float cost) { usage_of(source).ledger_stored += cost; }
 

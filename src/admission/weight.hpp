@@ -21,6 +21,8 @@ constexpr Weight kHeavy = 2;
 /// A handshake is many requests' work. So a source that opens more connections than it has earned, and does
 /// not use them again, has a weight from here up, behind every source that does.
 constexpr Weight kChurner = 18;
+/// From this weight up, a source ignores refusals or opens far more connections than a client's retries do.
+constexpr Weight kBot = kChurner + 3;
 /// For a source that ignores its refusals, however little it sends.
 constexpr Weight kFlooder = kWeights - 1;
 

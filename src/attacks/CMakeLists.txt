@@ -1,1 +1,1 @@
-seawall_library(attacks node steering store)
+seawall_library(attacks node rules steering store)

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t kSourcesShown = 10;
 
-std::vector<std::string> harm_in(const Sample& sample) {
+std::vector<std::string> harm_in(const Sample& sample, const History& history) {
   std::vector<std::string> harm;
   const auto note = [&](double part, double whole, std::string_view what) {
     if (part > kNotableShare * whole) harm.push_back(fmt::format("{:.0f}% of {}", 100 * part / whole, what));
@@ -17,20 +17,28 @@ std::vector<std::string> harm_in(const Sample& sample) {
   for (const auto& [name, got] : sample.services) {
     note(got[Served::refused], got.of_clients(), "requests to " + name + " refused");
     note(got[Served::failed], got.of_clients(), "requests to " + name + " failed");
+    // A service with few requests must not look calm between its failures.
+    const auto last = got.of_clients() == 0 ? history.last_served(name) : std::nullopt;
+    if (last && 2 * (*last)[Served::failed] >= last->of_clients())
+      harm.push_back("the last requests to " + name + " failed");
   }
   note(sample.refused_connections, sample.refused_connections + sample.connections,
        "new connections refused");
+  // They count as failed only once their time is up.
+  if (sample.unanswered > sample.all_services().of_clients() / 2)
+    harm.push_back(fmt::format("{:.0f} requests unanswered for over 5 s", std::ceil(sample.unanswered)));
   note(sample.late_share, 1, "requests delayed by full links");
   return harm;
 }
 
 }  // namespace
 
-Json describe_traffic(const Sample& sample) {
+Json describe_traffic(const Sample& sample, const History& history) {
   Json traffic{{"services", sample.services},
                {"offered_bits_per_s", sample.offered_bits},
                {"refused_connections_per_s", sample.refused_connections},
                {"late_share", sample.late_share}};
+  if (!sample.requests.is_empty()) traffic["requests"] = sample.requests;
   std::vector<std::string> troubles;
   for (const Kind kind : kKinds) {
     const Signs& signs = sample.signs(kind);
@@ -40,7 +48,7 @@ Json describe_traffic(const Sample& sample) {
                                               {"sources", Rates(busiest.begin(), busiest.end())}};
     if (sample.shows(kind)) troubles.push_back(title_of(kind, signs.vectors));
   }
-  std::ranges::copy(harm_in(sample), back_inserter(troubles));
+  std::ranges::copy(harm_in(sample, history), back_inserter(troubles));
   traffic["troubles"] = troubles;
   return traffic;
 }

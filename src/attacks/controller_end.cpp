@@ -43,7 +43,7 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store,
 Json ControllerEnd::traffic() const {
   Sample recent = history_.recent();
   for (const config::Service& service : node_.config().services) recent.services.try_emplace(service.name);
-  return describe_traffic(recent);
+  return describe_traffic(recent, history_);
 }
 
 void ControllerEnd::tick(Instant now) {

@@ -20,13 +20,26 @@ void History::add(const Sample& sample, Instant now) {
   Sample& point = points_.emplace_back(now, recent()).second;
   point.flood.sources.clear();
   point.bots.sources.clear();
+  point.requests = {};
   while (now - points_.front().first > 1h) points_.pop_front();
 }
 
 Sample History::recent() const {
   Sample mean;
   for (const Sample& sample : recent_) mean.add(sample, 1.0 / recent_.size());
+  if (recent_.empty()) return mean;
+  mean.requests = recent_.back().requests;
+  mean.unanswered = recent_.back().unanswered;
   return mean;
+}
+
+std::optional<Experience> History::last_served(const std::string& service) const {
+  for (auto point = points_.rbegin(); point != points_.rend() && points_.back().first - point->first < 1min;
+       ++point) {
+    const auto found = point->second.services.find(service);
+    if (found != point->second.services.end() && found->second.of_clients() > 0) return found->second;
+  }
+  return std::nullopt;
 }
 
 Json History::describe(Instant now) const {

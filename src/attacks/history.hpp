@@ -14,6 +14,8 @@ class History {
   void add(const Sample& sample, Instant now);
   /// The mean of the last few samples.
   [[nodiscard]] Sample recent() const;
+  /// The latest few seconds in which it had requests, within about a minute.
+  [[nodiscard]] std::optional<Experience> last_served(const std::string& service) const;
   /// Columns of equal length: "age_s", the mesh's rates, and each service's under "services".
   [[nodiscard]] Json describe(Instant now) const;
 

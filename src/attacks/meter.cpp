@@ -57,7 +57,8 @@ void judge_syns(Sample& sample, double answered, double reset) {
 
 Meter::Figures Meter::read(config::Role role, const Json& status) {
   Figures figures;
-  auto& [totals, sample] = figures;
+  Rates& totals = figures.totals;
+  Sample& sample = figures.sample;
   if (role == config::Role::site) {
     sample.machines = 1;
     for (const auto& [verdict, packets] : part(status, "/filter/packets").items()) {
@@ -81,6 +82,9 @@ Meter::Figures Meter::read(config::Role role, const Json& status) {
     for (const auto& [name, counts] : part(status, "/proxy/services").items())
       sample.services[name] = {counts.at("requests"), counts.at("waits")};
     for (const Json& top : part(status, "/cap/top_bots")) add_source(sample.bots.sources, top, "/per_s");
+    sample.unanswered = number(status, "/proxy/unanswered");
+    if (!part(status, "/cap/all").is_null()) sample.requests = status.at("cap");
+    figures.is_short_of_room = part(status, "/cap/short_of_room") == true;
   } else {
     sample.late_share = number(status, "/steering/missed_share");
   }
@@ -112,9 +116,12 @@ Sample Meter::sample(Instant now) {
   Sample sample;
   Rates rates;
   double late_share = 0;
+  bool is_short_of_room = false;
   for (const auto& [id, node] : nodes_) {
     if (now - node.heard > kReportGoodFor) continue;
     sample.add(node.rates.sample, 1);
+    sample.requests.merge(node.rates.sample.requests);
+    is_short_of_room |= node.last.is_short_of_room;
     late_share = std::max(late_share, node.rates.sample.late_share);
     for (const auto& [name, rate] : node.rates.totals) rates[name] += rate;
   }
@@ -132,6 +139,8 @@ Sample Meter::sample(Instant now) {
   sample.bots.vectors = {{"requests", sample.all_services()[Served::bot]}, {"idle_connections", unused}};
   for (Signs* signs : {&sample.flood, &sample.bots})
     std::erase_if(signs->vectors, [](const auto& vector) { return vector.second <= 0; });
+  sample.requests.condense();
+  if (!is_short_of_room && !sample.shows(Kind::bots)) sample.requests = {};
   return sample;
 }
 

@@ -20,6 +20,7 @@ class Meter {
   struct Figures {
     Rates totals;
     Sample sample;  ///< Its `services` are totals too.
+    bool is_short_of_room = false;
   };
   struct Node {
     Instant heard;

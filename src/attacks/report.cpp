@@ -7,6 +7,7 @@ namespace {
 
 constexpr size_t kMostSources = 10;
 constexpr size_t kMostSteps = 20;
+constexpr double kNearThePeak = 0.5;
 
 void raise(double& peak, double value) {
   peak = std::max(peak, value);
@@ -27,11 +28,13 @@ void to_json(Json& json, const Report& report) {
   fields::to_json(json, report);
   json["end_unix_s"] = report.ended ? Json(report.last_seen_unix_s) : Json();
   json["title"] = title_of(report.kind, report.vectors);
+  if (!report.requests.is_empty()) json["requests"] = report.requests;
 }
 
 void from_json(const Json& json, Report& report) {
   fields::from_json(json, report);
   report.ended = !json.at("end_unix_s").is_null();
+  report.requests = json.value("requests", Signature());
 }
 
 void Report::add_attack(const Sample& sample, double seconds) {
@@ -44,6 +47,9 @@ void Report::add_attack(const Sample& sample, double seconds) {
   for (const auto& [source, rate] : signs.sources) raise(sources[source], rate);
   const auto busiest = largest_of(sources, kMostSources);
   sources = {busiest.begin(), busiest.end()};
+  // A flood's traits fade after it, and the fading ones must not replace them.
+  if (kind == Kind::bots && !sample.requests.is_empty() && sum_of(signs.vectors) >= kNearThePeak * peak.per_s)
+    requests = sample.requests;
 }
 
 void Report::add_effect(const Sample& sample, double seconds) {

@@ -29,8 +29,9 @@ struct Report {
   double active_s = 0;
   int bursts = 0;
   Peak peak;
-  Rates vectors;  ///< Totals.
-  Rates sources;  ///< The peak rates of the busiest.
+  Rates vectors;       ///< Totals.
+  Rates sources;       ///< The peak rates of the busiest.
+  Signature requests;  ///< Of bots: the latest that was near the peak.
   double bans = 0;
   size_t steering_steps = 0;
   std::vector<SteeringStep> steering;  ///< The first of them.

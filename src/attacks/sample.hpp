@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "attacks/signature.hpp"
 #include "base/service_counts.hpp"
 
 namespace seawall::attacks {
@@ -50,10 +51,12 @@ struct Sample {
   double connections = 0;
   double refused_connections = 0;  ///< Of real clients, at the SYN. An estimate during a SYN flood.
   double bans = 0;
+  double unanswered = 0;  ///< No rate: the requests that applications have had for over 5 s.
   double late_share = 0;  ///< Steering's estimate of what full links do, which no gateway can see.
   Signs flood;
   Signs bots;
   std::map<std::string, Experience> services;
+  Signature requests;  ///< Empty while gateways have room and refuse no bots. add() leaves it alone.
 
   void add(const Sample& more, double factor);
   [[nodiscard]] const Signs& signs(Kind kind) const { return kind == Kind::flood ? flood : bots; }

@@ -13,10 +13,12 @@ constexpr int kMostTries = 9;  // which are over 8 minutes apart in all
 /// Chat services show the field "text".
 Json message_for(const Archive::Notice& notice, const std::string& mesh) {
   const Report& report = notice.report;
+  std::string text = fmt::format("{}: attack {} has {}. {}.", mesh, report.id,
+                                 notice.is_end ? "ended" : "begun", title_of(report.kind, report.vectors));
+  if (!notice.is_end && !report.requests.is_empty()) text += " " + summary_of(report.requests);
   return {{"event", notice.is_end ? "attack_ended" : "attack_began"},
           {"mesh", mesh},
-          {"text", fmt::format("{}: attack {} has {}. {}.", mesh, report.id,
-                               notice.is_end ? "ended" : "begun", title_of(report.kind, report.vectors))},
+          {"text", text},
           {"attack", report}};
 }
 

@@ -72,7 +72,9 @@ void print_report(const Report& report, double unix_s) {
   for (const auto& [source, rate] : attacks::largest_of(report.sources, SIZE_MAX))
     sources.push_back({source, rate_of(report, rate)});
   if (report.sources.empty()) sources = {{"No source stood out."}};
-  print_tables({facts, describe_services(report.services, ""), vectors, sources, describe_steering(report)});
+  print_tables({facts, describe_services(report.services, "")});
+  print_tables(describe_signature(report.requests));
+  print_tables({vectors, sources, describe_steering(report)});
 }
 
 }  // namespace

@@ -32,4 +32,46 @@ Table describe_services(const std::map<std::string, attacks::Experience>& servic
   return rows;
 }
 
+Row rate_headings(const Row& more) {
+  Row row{"REQUESTS/S", "USUAL", "REFUSED/S"};
+  std::ranges::copy(more, back_inserter(row));
+  return row;
+}
+
+Row rate_row(const attacks::RequestRates& rates, const Row& more) {
+  Row row;
+  for (const double rate : {rates.per_s, rates.usual_per_s, rates.refused_per_s})
+    row.push_back(fmt::format("{:.{}f}", rate, rate > 0 && rate < 10 ? 1 : 0));
+  std::ranges::copy(more, back_inserter(row));
+  return row;
+}
+
+std::string shown_value(const std::string& value) {
+  return value.empty() ? "(none)" : value;
+}
+
+std::vector<Table> describe_signature(const attacks::Signature& signature) {
+  if (signature.is_empty()) return {};
+  static const std::map<std::string, std::string> meanings{
+      {"known", "known: within their history"},
+      {"new", "new: their first requests"},
+      {"insistent", "insistent: they keep asking, beyond any history"}};
+  Table sources{rate_headings({"SOURCES"})};
+  for (const auto& [kind, rates] : signature.sources)
+    sources.push_back(rate_row(rates, {meanings.contains(kind) ? meanings.at(kind) : kind}));
+  if (signature.traits.empty())
+    return {sources, {{"No trait sets the excess apart from customers' requests."}}};
+
+  Table traits{rate_headings({"TRAIT", "VALUE"})};
+  for (const attacks::TraitRates& each : signature.traits)
+    traits.push_back(rate_row(each, {each.trait, shown_value(each.value)}));
+  const auto rule = signature.rule();
+  if (!rule) return {traits, sources, {{"No request rule can name these traits."}}};
+  return {traits,
+          sources,
+          {{fmt::format("This rule matches them, and up to {:.1f} of customers' {:.0f} requests a second:",
+                        rule->usual_per_s, signature.all.usual_per_s)},
+           {fmt::format("  seawall rules add '{}'", rule->text)}}};
+}
+
 }  // namespace seawall::cli

@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "cli/commands.hpp"
 #include "cli/machines.hpp"
+#include "cli/top_requests.hpp"
 #include "filter/watch/capture.hpp"
 #include "filter/watch/pcapng.hpp"
 
@@ -150,15 +151,20 @@ void add_top_command(CLI::App& app, Context& context) {
     int count = 20;
     int length = 24;
     bool all = false;
+    std::string by;
   };
   auto options = std::make_shared<Options>();
-  CLI::App& command =
-      *app.add_subcommand("top", "Show the sources that sent a site the most in the last 10 s");
+  CLI::App& command = *app.add_subcommand(
+      "top", "Show the sources that sent a site the most in the last 10 s, or the busiest kinds of request");
   add_site_option(command, options->site);
   command.add_flag("--all", options->all, "Add up every site")->excludes("site");
   command.add_option("-n,--count", options->count, "How many to show")->capture_default_str();
   command.add_option("--length", options->length, "The prefix length to group by")->capture_default_str();
+  command.add_option("--by", options->by, "Rank the whole mesh's requests by this trait")
+      ->check(CLI::IsMember(rankable_traits()))
+      ->excludes("site", "--length");
   command.callback([&context, options] {
+    if (!options->by.empty()) return show_top_requests(context, options->by, options->count);
     std::vector<Json> sources;
     for (const std::string& machine :
          options->all ? all_live_machines(context) : machines_to_ask(context, options->site)) {

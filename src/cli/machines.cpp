@@ -37,4 +37,16 @@ std::vector<std::string> live_machines_of(Context& context, const std::string& n
   return {name};
 }
 
+std::vector<std::string> live_gateways(Context& context) {
+  std::vector<std::string> paths;
+  const http::Json mesh = context.call("GET", "/v1/status");
+  for (const http::Json& origin : mesh.at("origins")) {
+    for (const http::Json& gateway : origin.at("gateways")) {
+      if (gateway.at("up").get<bool>()) paths.push_back("/v1/nodes/" + gateway.at("name").get<std::string>());
+    }
+  }
+  if (paths.empty()) throw Error("no gateway is up");
+  return paths;
+}
+
 }  // namespace seawall::cli

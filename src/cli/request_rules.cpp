@@ -1,26 +1,15 @@
 // What only gateways know about request rules: `seawall rules requests` and `seawall rules account`.
+#include <fmt/format.h>
+
 #include <iostream>
 
-#include "base/error.hpp"
+#include "cli/machines.hpp"
 #include "cli/rules.hpp"
 
 namespace seawall::cli {
 namespace {
 
 using http::Json;
-
-/// The API paths of those that are up.
-std::vector<std::string> live_gateways(Context& context) {
-  std::vector<std::string> paths;
-  const Json mesh = context.call("GET", "/v1/status");
-  for (const Json& origin : mesh.at("origins")) {
-    for (const Json& gateway : origin.at("gateways")) {
-      if (gateway.at("up").get<bool>()) paths.push_back("/v1/nodes/" + gateway.at("name").get<std::string>());
-    }
-  }
-  if (paths.empty()) throw Error("no gateway is up");
-  return paths;
-}
 
 void show_requests(Context& context) {
   std::map<std::string, std::map<std::string, std::uint64_t>> sums;

@@ -58,10 +58,25 @@ Row describe_site(const Json& site) {
        fmt::format("{:.0f}%", 100 * fullness), count(site, "/rules/enforced")});
 }
 
+bool is_open(const Json& gateway) {
+  return field(gateway, "/flows/bearable", 0.0) >= 1 && !field(gateway, "/proxy/refused_lately", false);
+}
+
+/// Sites send to a gateway that is open what the others turn down, but not what those reset.
+bool has_room_for_new_clients(const Json& mesh) {
+  bool has_room = false;
+  for (const Json& origin : mesh.at("origins")) {
+    for (const Json& gateway : origin.at("gateways")) {
+      if (!gateway.at("up").get<bool>()) continue;
+      if (field(gateway, "/proxy/refused_lately", false)) return false;
+      has_room |= is_open(gateway);
+    }
+  }
+  return has_room;
+}
+
 Row describe_gateway(const Json& gateway, const Json& origin) {
-  const bool is_open =
-      field(gateway, "/flows/bearable", 0.0) >= 1 && !field(gateway, "/proxy/refused_lately", false);
-  const char* door = is_open ? "open" : "no room";
+  const char* door = is_open(gateway) ? "open" : "no room";
   return row_for(gateway, field(gateway, "/proxy/draining", false) ? "draining" : door,
                  {origin.at("name"), count(gateway, "/proxy/connections"), count(gateway, "/cap/demand_rps"),
                   fmt::format("{} of {}", count(gateway, "/cap/share_rps"), count(origin, "/cap_rps")),
@@ -146,6 +161,7 @@ std::string condition_of(const Json& mesh, size_t unready) {
         return controller.at("name") == mesh.at("leader") && field(controller, "/attacks/open", 0) > 0;
       }))
     troubles.emplace_back("see `seawall attacks`");
+  if (troubles.empty() && unready == 0 && !has_room_for_new_clients(mesh)) return "new clients find no room";
   if (unready > 0) troubles.push_back(fmt::format("{} not ready", unready));
   return troubles.empty() ? "calm" : fmt::to_string(fmt::join(troubles, "; "));
 }
@@ -185,8 +201,13 @@ void print_mesh(const Json& mesh) {
     for (const std::string& trial : field(node, "/proxy/failed_trials", std::vector<std::string>()))
       obstacles.push_back({fmt::format("{}: {}", node.at("name").get<std::string>(), trial)});
   }
-  print_tables({describe_services(field(mesh, "/traffic/services", Json::object()), "/S"), sites, gateways,
-                controllers, Table{Row{rules}}, describe_differences(mesh, "config", "CONFIG"),
+  print_tables({describe_services(field(mesh, "/traffic/services", Json::object()), "/S")});
+  // Nearly full caps are no news unless something has grown, or somebody is refused.
+  if (const auto requests = field(mesh, "/traffic/requests", attacks::Signature());
+      !requests.traits.empty() || requests.all.refused_per_s >= 1)
+    print_tables(describe_signature(requests));
+  print_tables({sites, gateways, controllers, Table{Row{rules}},
+                describe_differences(mesh, "config", "CONFIG"),
                 describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_certificates(mesh),
                 describe_futile_retries(mesh), describe_slow_confirmations(mesh), obstacles});
 }
@@ -199,7 +220,8 @@ Json wait_until_ready(Context& context, Duration limit) {
     std::string obstacle;
     try {
       Json mesh = context.call("GET", "/v1/status");
-      const auto unready = obstacles_in(mesh, kSettling);
+      auto unready = obstacles_in(mesh, kSettling);
+      if (!has_room_for_new_clients(mesh)) unready.emplace_back("new clients find no room");
       if (unready.empty()) return mesh;
       obstacle = fmt::format("the mesh is not ready:\n  {}", fmt::join(unready, "\n  "));
     } catch (const InputError&) {
@@ -217,7 +239,9 @@ void add_status_command(CLI::App& app, Context& context) {
   CLI::App* status =
       app.add_subcommand("status", "Show what clients get, and every site, gateway and controller");
   const CLI::Option* wait =
-      status->add_option("--wait", "First wait, at most this long, until every node is ready")
+      status
+          ->add_option("--wait",
+                       "First wait, at most this long, until every node is ready and new clients find room")
           ->type_name("SECONDS")
           ->check(CLI::Range(1, 3600));
   status->callback([&context, wait] {

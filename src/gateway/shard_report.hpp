@@ -32,12 +32,14 @@ struct ShardReport {
   struct Levels {
     std::uint64_t requests = 0;         ///< That wait for a verdict or an answer.
     std::uint64_t at_applications = 0;  ///< Streams included.
+    std::uint64_t unanswered = 0;       ///< As in RequestAdmitter::count_unanswered().
     std::uint64_t congested = 0;        ///< Answers are piling up on the way to another gateway.
     std::uint64_t transferring = 0;     ///< A request or an answer on its way holds the drain.
 
     Levels& operator+=(const Levels& more) {
       requests += more.requests;
       at_applications += more.at_applications;
+      unanswered += more.unanswered;
       congested += more.congested;
       transferring += more.transferring;
       return *this;

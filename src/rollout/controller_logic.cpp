@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "rules/text.hpp"
 
 namespace seawall::rollout {
 namespace {
@@ -10,6 +11,7 @@ namespace {
 constexpr Duration kSampleLifetime = 30s;
 constexpr Duration kAbusersPeriod = 200ms;
 constexpr size_t kMaxWaitingAbusers = 100'000;
+constexpr std::uint32_t kMostSyns = 1'000'000;
 constexpr rules::LogTime kLongestBlock = 24 * 3600;
 /// Time to hear whether most sites have strayed, which is a loss.
 constexpr Duration kStrayPatience = 3s;
@@ -186,18 +188,26 @@ void ControllerLogic::handle_abusers(const mesh::Peer& from, ByteView payload) {
   for (const auto& abuser : message->abusers()) {
     const auto address = to_address(abuser.address());
     if (!address || abusers_.size() >= kMaxWaitingAbusers) continue;
-    abusers_[*address] = std::clamp<rules::LogTime>(abuser.lifetime_s(), 1, kLongestBlock);
+    rules::Record record;
+    if (abuser.syns_per_s() > 0)
+      record = rules::parse_template(
+          fmt::format("limit {} flags syn,!ack", std::min(abuser.syns_per_s(), kMostSyns)));
+    record.rule.match.source = Prefix(*address, address->bit_count());
+    record.expires = std::clamp<rules::LogTime>(abuser.lifetime_s(), 1, kLongestBlock);
+    abusers_[record.rule.match] = record;
   }
 }
 
 void ControllerLogic::block_abusers() {
   rules::Edit edit{.list = std::string(kAbusersList)};
-  // The last twentieth of the tables is kept for the operator.
+  // The last twentieth of the tables is kept for the operator, and half of the room for limits.
   const size_t limit = leader_->capacity().rules / 20 * 19;
   const size_t room = limit - std::min(limit, leader_->editor().rule_count());
-  for (const auto& [address, lifetime] : std::exchange(abusers_, {})) {
+  size_t detailed = leader_->editor().detailed_count();
+  for (const auto& [match, record] : std::exchange(abusers_, {})) {
     if (edit.records.size() >= room) break;
-    edit.records.push_back({{{{Prefix(address, address.bit_count())}}}, {}, lifetime});
+    if (record.rule.is_plain() || ++detailed <= leader_->capacity().detailed_rules / 2)
+      edit.records.push_back(record);
   }
   next_abusers_ = Instant::max();
   leader_->submit(automatic_write("gateways", "change abusers", std::move(edit)),

@@ -57,7 +57,7 @@ class ControllerLogic {
   std::optional<Version> skip_past_;
 
   std::map<NodeId, Sample> samples_;
-  std::map<IpAddress, rules::LogTime> abusers_;  // with their lifetimes, waiting to be written
+  std::map<rules::Match, rules::Record> abusers_;  // waiting to be written
   Instant next_abusers_;
   Lifetime lifetime_;
 };

@@ -60,6 +60,7 @@ class Editor {
   [[nodiscard]] const History& history() const { return history_; }
   [[nodiscard]] Version last() const { return last_; }
   [[nodiscard]] size_t rule_count() const { return rule_count_; }
+  [[nodiscard]] size_t detailed_count() const { return detailed_count_; }
   [[nodiscard]] bool fits(rules::Capacity capacity) const {
     return rule_count_ <= capacity.rules && detailed_count_ <= capacity.detailed_rules;
   }

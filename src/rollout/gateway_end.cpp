@@ -66,11 +66,12 @@ class GatewayEnd::Shell {
     });
   }
 
-  void block(const IpAddress& source, Duration lifetime) {
+  void block(const IpAddress& source, Duration lifetime, std::uint32_t syns_per_s) {
     if (abusers_.abusers_size() >= kMaxWaitingAbusers) return;
     auto* abuser = abusers_.add_abusers();
     abuser->set_address(std::string(as_text(source.bytes())));
     abuser->set_lifetime_s(std::chrono::ceil<std::chrono::seconds>(lifetime).count());
+    abuser->set_syns_per_s(syns_per_s);
   }
 
   [[nodiscard]] const Partners& partners() const { return logic_.partners(); }
@@ -188,8 +189,8 @@ GatewayEnd::GatewayEnd(node::Node& node, std::function<ClientSample()> sample_cl
 
 GatewayEnd::~GatewayEnd() = default;
 
-void GatewayEnd::block(const IpAddress& source, Duration lifetime) {
-  shell_->block(source, lifetime);
+void GatewayEnd::block(const IpAddress& source, Duration lifetime, std::uint32_t syns_per_s) {
+  shell_->block(source, lifetime, syns_per_s);
 }
 
 const std::vector<rules::Record>& GatewayEnd::request_rules() const {

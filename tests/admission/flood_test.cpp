@@ -1,4 +1,6 @@
 // Who is served during floods of real requests, honest surges and losses of capacity.
+#include <set>
+
 #include "tests/admission/market.hpp"
 
 namespace seawall::admission {
@@ -122,6 +124,13 @@ const auto kFloods = std::to_array<Flood>({
          market.run_for(10s);
        }
      }},
+    {"like_everybody_from_fresh_addresses",
+     [](Market& market) {
+       Call call = market.random.chance(0.03) ? market.shopping_at(market.some_merchant())
+                                              : market.business_of(market.some_merchant());
+       call.address = market.bot_address(4'000'000);
+       return call;
+     }},
     // Nothing tells these from new customers, who therefore share their fate.
     {"just_like_shoppers", [](Market& market) { return like_a_shopper(market, 4'000'000); }, 2.5, 0.05},
     {"just_like_everybody",
@@ -217,6 +226,76 @@ TEST(BorrowedCredential, LeavesItsOwnShoppersWithOtherBrowsersTheirService) {
   market.run_for(30s);
   fmt::print("on time: {:.1f}%\n", 100 * own_shoppers.share());
   EXPECT_GE(own_shoppers.share(), 0.9);
+}
+
+// With no merchants, nothing that these bots send is unlike the whole.
+TEST(OnlyShoppers, AreToldFromExactCopiesInOtherNetworks) {
+  Market market(kSettings[0].layout, 0.02);
+  market.add(0.5, market.shoppers, [&] { return market.shopping_at(0); });
+  market.run_for(1min);
+  market.add(2.5, market.bots, [&] {
+    Call call = market.shopping_at(0);
+    call.address = 0x0a000000 + market.random.below(1U << 24);
+    return call;
+  });
+  market.run_for(10s);
+  market.begin_scoring();
+  market.run_for(30s);
+  print(market);
+  EXPECT_GE(market.shoppers.share(), 0.9);
+}
+
+/// Ten addresses that reconnect for each request, at five times the caps.
+Call reconnecting(Market& market) {
+  Call call = script(market);
+  call.address = 1 + market.random.below(10);
+  call.keeps_alive = false;
+  call.rejected_share = 0;
+  return call;
+}
+
+TEST(SharedAddress, IsServedBesideItsBotAndIsNotLimitedAtTheSites) {
+  Market market(kSettings[0].layout, kSettings[0].load);
+  Market::Score neighbours;
+  market.add(0.005, neighbours, [&] {
+    Call call = market.shopping_at(market.some_merchant());
+    call.address = 1;
+    return call;
+  });
+  market.run_for(1min);
+  market.add(5, market.bots, [&] { return reconnecting(market); });
+  market.run_for(10s);
+  neighbours = {};
+  std::set<SourceId> expected;
+  for (std::uint32_t address = 2; address <= 10; ++address)
+    expected.insert(source_of(IpAddress::from_v4(address)));
+  const auto limited = [&] { return std::set(market.origins.banned.begin(), market.origins.banned.end()); };
+  EXPECT_EQ(limited(), expected);
+  market.run_for(90s);
+  EXPECT_EQ(limited(), expected);
+  EXPECT_GE(neighbours.share(), 0.9);
+}
+
+TEST(RefusedMerchants, AreNotLimitedAtTheSitesWithAPoolOrWithAPast) {
+  Market market(kSettings[0].layout, kSettings[0].load);
+  market.run_for(1min);
+  market.add(2, market.merchants, [&] { return market.business_of(5000); });
+  market.add(0.2, market.merchants, [&] { return market.business_of(3); });
+  market.run_for(1min);
+  EXPECT_GT(market.merchants.failed, 10'000);
+  EXPECT_TRUE(market.origins.banned.empty());
+}
+
+TEST(RejectedPool, IsLimitedAtTheSites) {
+  Market market(kSettings[0].layout, kSettings[0].load);
+  market.run_for(1min);
+  market.add(5, market.bots, [&] {
+    Call call = script(market);
+    call.address = 1;
+    return call;
+  });
+  market.run_for(10s);
+  EXPECT_FALSE(market.origins.banned.empty());
 }
 
 TEST(BlankGateway, InheritsTheHistoriesInMidFlood) {

@@ -192,7 +192,7 @@ void Origins::tick(size_t index) {
       });
     });
   }
-  banned.insert(banned.end(), orders.bans.begin(), orders.bans.end());
+  for (const Supervisor::Ban& ban : orders.bans) banned.push_back(ban.source);
   for (const Supervisor::Eviction& eviction : orders.evictions) {
     if (on_eviction) on_eviction(eviction.connection);
   }

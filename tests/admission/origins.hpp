@@ -95,7 +95,7 @@ class Origins {
   Duration detour_time = 120ms;  ///< There and back.
   std::vector<std::unique_ptr<Gateway>> gateways;
   std::vector<Application> applications;  ///< By origin.
-  std::vector<SourceId> banned;
+  std::vector<SourceId> banned;           ///< Or limited. No site obeys.
   std::function<void(std::uint64_t connection)> on_eviction;
 
  private:

@@ -54,6 +54,28 @@ TEST_F(SlowGateway, KeepsAnsweringUnderThreeTimesItsCapacityAndRecovers) {
   EXPECT_FALSE(supervisor.door().closed());
 }
 
+TEST_F(SlowGateway, LetsRegularsInUnlessTheyAreTheCrowd) {
+  constexpr SourceId kRegular{1'000'000};
+  supervisor.sources().restore({kRegular.value, 1000}, origins.time.now());
+  const auto knock = [&](int times, Duration gap) {
+    int admitted = 0;
+    for (int i = 0; i < times; ++i) {
+      shard.note_handshake_lag(1200ms);
+      origins.time.run_for(gap);
+      shard.note_handshake_lag(1200ms);
+      admitted +=
+          supervisor.room().takes_regulars && shard.admit_connection(kRegular, false, origins.time.now()) ? 1
+                                                                                                          : 0;
+    }
+    return admitted;
+  };
+  EXPECT_EQ(knock(50, 100ms), 50);
+  EXPECT_EQ(supervisor.room().bearable, 0);
+  EXPECT_FALSE(shard.admit_connection({1}, false, origins.time.now()));
+  knock(1000, 2ms);
+  EXPECT_FALSE(supervisor.room().takes_regulars);
+}
+
 TEST_F(SlowGateway, RefusesInTimeFromTheStartOfAnOverload) {
   run(3000, 20s);
   test::OpenBug bug("refusals take time too, and the door closes only once there is a backlog");

@@ -105,7 +105,7 @@ class Attacks : public testing::Test {
   }
 
   [[nodiscard]] std::vector<std::string> troubles() const {
-    return describe_traffic(history.recent()).at("troubles");
+    return describe_traffic(history.recent(), history).at("troubles");
   }
   [[nodiscard]] std::vector<std::string> titles() const {
     std::vector<std::string> titles;
@@ -268,6 +268,69 @@ TEST_F(Attacks, FormatOneOpensAndALaterOneIsLeftAlone) {
   EXPECT_EQ(archive->reports()[0].id, 9);
   EXPECT_EQ(Json(archive->reports()[1]), Json::parse(attack));
   EXPECT_EQ(store.entries.at("attacks/000000000008"), R"({"format": 2})");
+}
+
+TEST_F(Attacks, AServiceWithFewRequestsIsNotCalmBetweenItsFailures) {
+  play(10, {.requests = 0});
+  add(gateway, "/proxy/services/pay/requests/2", 1);
+  play(30, {.requests = 0});
+  EXPECT_THAT(troubles(), ElementsAre("the last requests to pay failed"));
+  play(1, {.requests = 1});
+  play(30, {.requests = 0});
+  EXPECT_THAT(troubles(), IsEmpty());
+}
+
+TraitRates flooded(const std::string& trait, const std::string& value, double usual = 0,
+                   double excess = 500) {
+  return {{usual + excess, usual, excess}, trait, value};
+}
+
+Signature signature_of(std::vector<TraitRates> traits) {
+  return {{600, 100, 400}, std::move(traits), {{"known", {80, 80, 0}}}};
+}
+
+std::string rule_of(std::vector<TraitRates> traits) {
+  return signature_of(std::move(traits)).rule().value_or(SuggestedRule()).text;
+}
+
+TEST_F(Attacks, AReportKeepsItsFloodsTraitsAsTheyWereNearThePeak) {
+  play(10);
+  gateway["cap"] = signature_of({flooded("agent", "bot/1")});
+  play(10, {.bot_requests = 4000});
+  EXPECT_EQ(describe_traffic(history.recent())["requests"]["outgrown"][0]["value"], "bot/1");
+  gateway["cap"] = signature_of({});
+  play(3, {.bot_requests = 600});
+  play(70);
+  EXPECT_FALSE(describe_traffic(history.recent()).contains("requests"));
+  change_leader();
+  EXPECT_EQ(Json(archive->reports().at(0))["requests"]["rule"],
+            "drop requests header User-Agent bot/1 for 1h");
+}
+
+TEST(SuggestedRule, NamesWhatTheWholeFloodHasInCommon) {
+  EXPECT_EQ(
+      rule_of({flooded("agent", "Mozilla/5.0 (X11)", 30), flooded("credential", "5c1e0b7a9d42f366", 1),
+               flooded("route", "pay POST /v1/tokens", 10), flooded("network", "10.1.0.0/16", 0, 50),
+               flooded("fingerprint", "(new values)")}),
+      "drop requests service pay method POST path /v1/tokens account 5c1e0b7a9d42f366 header User-Agent "
+      "\"Mozilla/5.0 (X11)\" for 1h");
+  EXPECT_EQ(rule_of({flooded("agent", "")}), "drop requests without User-Agent for 1h");
+  EXPECT_EQ(rule_of({flooded("agent", "a", 0, 300), flooded("agent", "b", 0, 200)}),
+            "drop requests header User-Agent a for 1h");
+}
+
+TEST(SuggestedRule, OnlyCountsIfItCouldMatchManyCustomers) {
+  EXPECT_EQ(rule_of({flooded("agent", "Chrome", 30)}), "count requests header User-Agent Chrome for 1h");
+  for (const std::string path : {"/*", "/v1/./tokens"})
+    EXPECT_THAT(rule_of({flooded("route", "pay POST " + path)}), testing::StartsWith("count "));
+}
+
+TEST(SuggestedRule, TakesNoWildcardQuoteOrMarkupFromAClient) {
+  for (const std::string text :
+       {"*", "a' ; reboot '", "$(id)", "`id`", "a\" for 9d", "<b>", "a\\x1b[2J", "a#"}) {
+    EXPECT_EQ(rule_of({flooded("agent", text), flooded("route", "pay " + text + "x /")}), "") << text;
+    EXPECT_THAT(summary_of(signature_of({flooded("agent", text)})), testing::Not(testing::HasSubstr(text)));
+  }
 }
 
 class Announcements : public Attacks {

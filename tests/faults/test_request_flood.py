@@ -40,7 +40,7 @@ def test_customers_are_served_during_a_slow_flood_from_a_thousand_addresses():
 
 
 def test_known_clients_get_new_connections_while_bots_that_pass_for_shoppers_fill_the_mesh():
-    # Each bot asks once, with what the merchants and shoppers themselves send, so only the door can keep them out.
+    # Each bot asks once, with what the merchants and shoppers themselves send. Only its address is not a merchant's.
     def imitate(due):
         merchant = world.some_merchant()
         if world.random() < 1 / 6:
@@ -55,3 +55,4 @@ def test_known_clients_get_new_connections_while_bots_that_pass_for_shoppers_fil
     assert fullest_second <= CAP
     assert served["merchants"] >= 0.99
     assert served["partner"] >= 0.99
+    assert served["shoppers"] >= 0.90

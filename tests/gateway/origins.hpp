@@ -81,7 +81,7 @@ struct Gateway {
       node,
       shard_command,
       {.on_room = [this](flows::Room latest) { room = std::move(latest); },
-       .on_ban = [this](const IpAddress& source, Duration) { banned.push_back(source); },
+       .on_ban = [this](const IpAddress& source, Duration, std::uint32_t) { banned.push_back(source); },
        .partners = [this]() -> const rollout::Partners& { return partners; }}};
 };
 

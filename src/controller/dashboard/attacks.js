@@ -17,6 +17,24 @@ export function largestFirst(rates) {
   return Object.entries(rates).sort((a, b) => b[1] - a[1]);
 }
 
+/**
+ * A flood's traits, whose requests are refused, and a rule to paste.
+ * @param {any} requests @returns {Node[]}
+ */
+function signature(requests) {
+  if (!requests) return [];
+  const headings = ["Requests/s", "Usual", "Refused/s"];
+  /** @param {any} rates */
+  const cells = (rates) => [si(rates.per_s), si(rates.usual_per_s), si(rates.refused_per_s)];
+  /** @type {any[]} */
+  const traits = requests.outgrown;
+  return [html("div", "signature",
+    table(["Trait", "Value", ...headings], traits.map((each) => [each.trait, each.value || "(none)", ...cells(each)])),
+    table(["Sources", ...headings], Object.entries(requests.sources).map(([kind, rates]) => [kind, ...cells(rates)])),
+    ...requests.rule ? [html("p", "faint", `This rule matches them, and up to ${si(requests.rule_usual_per_s)} of customers' requests a second:`),
+      html("code", "", `seawall rules add '${requests.rule}'`)] : [])];
+}
+
 /** @param {any} attack @param {string} unit */
 function details(attack, unit) {
   /** @param {string} title @param {...Node} parts */
@@ -55,7 +73,7 @@ function entry(attack, now) {
   ];
   const summary = html("summary", "", html("span", `chip ${isOpen ? "bad" : "faint"}`, state),
     html("b", "", ` ${attack.id}. ${attack.title} `), html("span", "faint", facts.filter(Boolean).join(" · ")));
-  const element = html("details", "", summary, details(attack, unit));
+  const element = html("details", "", summary, ...signature(attack.requests), details(attack, unit));
   element.toggleAttribute("open", chosen.get(attack.id) ?? isOpen);
   summary.addEventListener("click", () => chosen.set(attack.id, !element.hasAttribute("open")));
   return element;

@@ -1,6 +1,5 @@
 #include "gateway/shard/request_admitter.hpp"
 
-#include "admission/suspects.hpp"
 #include "gateway/shard/redirect_trace.hpp"
 
 namespace seawall::gateway {
@@ -135,6 +134,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void report_received() override {
     is_known_read_ = true;
+    unanswered_.unlink();
     if (permit_) permit_->report_read();
     free_unused_key();
   }
@@ -177,9 +177,13 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     ++admitter_.report_.levels.requests;
     admitter_.report_.counts.later_requests += query.is_first || query.passage != nullptr ? 0 : 1;
     request_ = admitter_.describe(query, now);
-    if (const auto refusal = admitter_.judge(query, request_.exempt, now)) return refuse(*refusal);
     const RequestTraits traits(admitter_.trait_key_, query);
     if (request_.is_weighed()) request_.traits = traits.digests();
+    if (const auto refusal = admitter_.judge(query, request_.exempt, now)) {
+      screened_.is_from_bot = refusal == Refusal::blocked;
+      return refuse(*refusal, screened_.is_from_bot &&
+                                  admitter_.admission_.shard().count_blocked(request_, now, traits));
+    }
     hops_ = query.passage != nullptr ? query.passage->hops() : 0;
     const Duration ledger_lag = query.keyed ? admitter_.ledger_.lag(now) : Duration();
     const Duration lag =
@@ -269,6 +273,10 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     if (decision.is_refusal())
       return refuse(is_key_stuck() ? Refusal::key_held : refusal_for(decision), decision.move_client);
     permit_.emplace(admitter_.admission_, request_);
+    if (request_.kind == admission::Request::Kind::brief && !unanswered_.is_linked()) {
+      unanswered_.since = screened_.screened;
+      admitter_.unanswered_.push_back(unanswered_);
+    }
     has_place_ = true;
     ++admitter_.report_.levels.at_applications;
     decide({.move_on = decision.move_client});
@@ -298,7 +306,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     decide({.kind = Verdict::Kind::refuse,
             .refusal = refusal,
             .move_on = move_on,
-            .from_bot = screened_.weight >= admission::kBot});
+            .from_bot = screened_.is_from_bot});
   }
 
   [[nodiscard]] bool is_key_stuck() const { return claim_ && !claim_->can_release(); }
@@ -342,6 +350,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   std::optional<RedirectTrace> redirect_;
 
   std::optional<admission::Permit> permit_;
+  Unanswered unanswered_;
   bool has_place_ = false;
   bool is_known_read_ = false;
 };
@@ -399,6 +408,11 @@ std::optional<config::NodeId> RequestAdmitter::gateway_at(std::string_view origi
     if (router_.reach(id)) return id;
   }
   return std::nullopt;
+}
+
+size_t RequestAdmitter::count_unanswered(Instant now) const {
+  const auto is_recent = [now](const Unanswered& each) { return now - each.since < 5s; };
+  return std::distance(unanswered_.begin(), std::find_if(unanswered_.begin(), unanswered_.end(), is_recent));
 }
 
 void RequestAdmitter::watch(Case& waiting) {

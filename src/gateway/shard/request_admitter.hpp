@@ -4,6 +4,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <boost/intrusive/list.hpp>
+
 #include "admission/shard_end.hpp"
 #include "detour/router.hpp"
 #include "gateway/shard/request_judge.hpp"
@@ -36,9 +38,16 @@ class RequestAdmitter final : public proxy::Admitter {
   /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.
   /// It calls this itself.
   void check_deadlines(Instant now, bool can_free_keys);
+  /// The requests that an application has had for 5 s, and has not begun to answer. Those that may last are
+  /// left out.
+  [[nodiscard]] size_t count_unanswered(Instant now) const;
 
  private:
   class Case;
+  struct Unanswered
+      : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
+    Instant since;
+  };
 
   [[nodiscard]] admission::Request describe(const proxy::Query& query, Instant now) const;
   /// One that is within reach, if that origin has any.
@@ -58,6 +67,8 @@ class RequestAdmitter final : public proxy::Admitter {
   RequestJudge rules_;
   ShardReport& report_;
   absl::flat_hash_set<Case*> watched_;  ///< They wait for a claim, or hold an early one.
+  boost::intrusive::list<Unanswered, boost::intrusive::constant_time_size<false>>
+      unanswered_;  ///< The oldest first.
   Timer deadlines_;
 };
 

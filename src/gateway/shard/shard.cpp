@@ -122,6 +122,7 @@ void Shard::report() {
   report_.counts.detour_bytes_out = bytes.sent_bytes;
   report_.counts.detour_bytes_in = bytes.received_bytes;
   report_.counts.proxy = server_.take_counters();
+  report_.levels.unanswered = admitter_.count_unanswered(Clock::now());
   report_.levels.congested = router_.is_congested() ? 1 : 0;
   report_.levels.transferring = server_.is_transferring() ? 1 : 0;
   if (ipc::bytes_of(report_) != ipc::bytes_of(reported_))

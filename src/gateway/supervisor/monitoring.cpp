@@ -68,6 +68,7 @@ http::Json Supervisor::status() const {
       {"refused_requests", counters.unavailable()},
       {"connections", admission_.connections()},
       {"requests_in_flight", levels().requests},
+      {"unanswered", levels().unanswered},
       {"workers", shards_.ready_count()},
       {"applications", findings.size()},
       {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},

@@ -181,17 +181,19 @@ void Supervisor::share_setup() {
   shards_.flush();  // before a reload is reported as done
 }
 
-void Supervisor::ban(const IpAddress& source, Duration lifetime) {
+void Supervisor::ban(const admission::Supervisor::Ban& ban) {
+  const IpAddress source = admission::address_of(ban.source);
   ++bans_;
   if (const Instant now = Clock::now(); now >= next_ban_told_) {
     next_ban_told_ = now + 1s;
-    spdlog::info("banning {} for {:.0f} s: it keeps ignoring refusals ({} bans so far)", source.to_string(),
-                 to_seconds(lifetime), bans_);
+    spdlog::info("{} {} for {:.0f} s: it keeps ignoring refusals ({} bans so far)",
+                 ban.limit ? "limiting" : "banning", source.to_string(), to_seconds(ban.lifetime()), bans_);
   }
+  handlers_.on_ban(source, ban.lifetime(), ban.limit.value_or(0));
+  if (ban.limit) return;
   wire::Orders orders;
   orders.add_banned_addresses(source.bytes().data(), source.bytes().size());
   broadcast(orders);
-  handlers_.on_ban(source, lifetime);
 }
 
 void Supervisor::drain(std::function<void()> on_drained) {

@@ -32,7 +32,8 @@ class Supervisor {
   struct Handlers {
     std::function<void(flows::Room)> on_room;
     std::function<void(std::span<const Prefix>)> on_regulars = [](auto) {};
-    std::function<void(const IpAddress& source, Duration lifetime)> on_ban;
+    /// As in rollout::GatewayEnd::block().
+    std::function<void(const IpAddress& source, Duration lifetime, std::uint32_t syns_per_s)> on_ban;
     std::function<const rollout::Partners&()> partners;
   };
 
@@ -63,7 +64,7 @@ class Supervisor {
   void brief(ipc::ShardId shard);
   void broadcast(const wire::Orders& orders);
   void on_report(size_t shard, const ipc::Message& message);
-  void ban(const IpAddress& source, Duration lifetime);
+  void ban(const admission::Supervisor::Ban& ban);
   void reload();
   void follow_applications();
   void share_setup();

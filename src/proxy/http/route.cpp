@@ -14,9 +14,11 @@ std::uint64_t route_of(const Head& request) {
   std::string route = request.method;
   const absl::string_view target = request.target;
   for (const absl::string_view segment : absl::StrSplit(target.substr(0, target.find('?')), '/')) {
+    if (segment.empty()) continue;
     route += '/';
     if (std::ranges::none_of(segment, absl::ascii_isdigit)) route.append(segment.data(), segment.size());
   }
+  absl::AsciiStrToLower(&route);
   return stable_hash(route);
 }
 

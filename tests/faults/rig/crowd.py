@@ -333,9 +333,9 @@ def send(calls, zero):
 
 # Running and judging
 
-def start_mesh(application):
+def start_mesh(application, extra=""):
     """Two gateways. Apart from the partner's address, their settings are the defaults."""
-    mesh = Mesh({"a": ["a1", "a2"]}, services=[Service(port=443, tls="tls")], cap=CAP, extra=f'[gateway]\npartners = ["{PARTNER}/32"]\n')
+    mesh = Mesh({"a": ["a1", "a2"]}, services=[Service(port=443, tls="tls")], cap=CAP, extra=f'[gateway]\npartners = ["{PARTNER}/32"]\n{extra}')
     mesh.handle_with(application)
     return mesh.up()
 
@@ -354,11 +354,17 @@ class Result(NamedTuple):
     fullest_second: int
 
 
-def play(mesh, populations, judged_from):
-    """Sends each population from a process of its own, so that none holds up another or the application."""
+def play(mesh, populations, judged_from, calm_until=CALM, watch=None):
+    """Sends each population from a process of its own, so that none holds up another or the application.
+
+    watch(zero) runs meanwhile, and is given the run's time zero.
+    """
     zero = now() + 5
     with ProcessPoolExecutor(len(populations), multiprocessing.get_context("spawn")) as processes:
-        runs = dict(zip(populations, processes.map(functools.partial(send, zero=zero), populations.values())))
+        running = processes.map(functools.partial(send, zero=zero), populations.values())
+        if watch:
+            watch(zero)
+        runs = dict(zip(populations, running))
     result, lags = Result({}, fullest_second(mesh.receipts)), {}
     for name, (outcomes, cpu) in runs.items():
         judged = [outcome for outcome in outcomes if outcome.time >= judged_from]
@@ -368,6 +374,6 @@ def play(mesh, populations, judged_from):
               f"generator {cpu:.0%} of a core, p99 {lags[name] * 1000:.0f} ms late")
     print(f"the application's fullest second: {result.fullest_second} of {CAP}")
     require(max(lags.values()) < PROMPT / 4, f"the generator was short of CPU: {lags}")
-    calm = share_served([outcome for outcomes, _ in runs.values() for outcome in outcomes if outcome.time < CALM - PROMPT])
+    calm = share_served([outcome for outcomes, _ in runs.values() for outcome in outcomes if outcome.time < calm_until - PROMPT])
     require(calm >= 0.99, f"only {calm:.1%} were served in the calm")
     return result
