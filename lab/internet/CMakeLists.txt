@@ -1,1 +1,1 @@
-seawall_library(internet base asmap scenario)
+seawall_library(internet base asmap packet scenario)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "lab/internet/geography.hpp"
+#include "lab/internet/twins.hpp"
 
 namespace seawall::internet {
 namespace {
@@ -49,8 +50,8 @@ std::vector<asmap::AsLink> public_links(const Topology& topology, double error_s
 std::string public_prefixes(const Topology& topology) {
   std::string text;
   for (const Network& network : topology.networks) {
-    text += fmt::format("{}\t{}\t{}\n", network.prefix.address().to_string(), network.prefix.length(),
-                        network.asn);
+    for (const Prefix& prefix : {network.prefix, twin_of(network.prefix)})
+      text += fmt::format("{}\t{}\t{}\n", prefix.address().to_string(), prefix.length(), network.asn);
   }
   return text;
 }

@@ -75,6 +75,7 @@ void visit_keys(Clients& clients, auto& key) {
   key("no_timestamps_share", clients.no_timestamps_share, kShare);
   key("small_mtu_share", clients.small_mtu_share, kShare);
   key("nat_share", clients.nat_share, kShare);
+  key("ipv6_share", clients.ipv6_share, kShare);
   key("timeout_s", clients.timeout_s, kSpan);
   key("keyed_share", clients.keyed_share, kShare);
   key("borrowing_share", clients.borrowing_share, kShare);
@@ -108,6 +109,7 @@ void visit_keys(Attack& attack, auto& key) {
   key("regions", attack.regions);
   key("spoofed_share", attack.spoofed_share, kShare);
   key("spoof_clean_share", attack.spoof_clean_share, kShare);
+  key("ipv6_share", attack.ipv6_share, kShare);
   key("vectors", attack.vectors);
   key("pulse_s", attack.pulse, kSpan);
   key("move_every_s", attack.move_every_s, kTime);

@@ -17,6 +17,11 @@ double Attack::intensity(double time_s) const {
   return ramp_s > 0 ? std::min(1.0, elapsed_s / ramp_s) : 1;
 }
 
+bool Scenario::has_ipv6() const {
+  return clients.ipv6_share > 0 ||
+         std::ranges::any_of(attacks, [](const Attack& attack) { return attack.ipv6_share > 0; });
+}
+
 int Scenario::count_of(NodeKind kind) const {
   const std::array counts{sites.count, origins.count, origins.count * origins.gateways, kControllerCount,
                           sites.count * sites.machines};

@@ -86,6 +86,7 @@ struct Clients {
   double no_timestamps_share = 0.3;
   double small_mtu_share = 0.02;
   double nat_share = 0.1;
+  double ipv6_share = 0;
   double timeout_s = 80;
   double keyed_share = 1;
   double borrowing_share = 0.001;
@@ -144,6 +145,7 @@ struct Attack {
   std::vector<Region> regions;  ///< Empty means everywhere.
   double spoofed_share = 0.7;
   double spoof_clean_share = 0.05;
+  double ipv6_share = 0;                                           ///< Of its packets and of its bots.
   std::array<double, kVectorCount> vectors{0.4, 0.25, 0.2, 0.15};  ///< By Vector; they sum to 1.
   std::optional<Pulse> pulse;
   double move_every_s = 0;  ///< 0 means never, as for the next.
@@ -227,6 +229,8 @@ struct Scenario {
   std::vector<Event> events;  ///< In order of time, then of the file.
 
   [[nodiscard]] int count_of(NodeKind kind) const;
+  /// Whether any client or attack uses it. The service then has both families.
+  [[nodiscard]] bool has_ipv6() const;
 };
 
 /// Each is "KEY=VALUE", such as "sites.count=8", "attack.gbps=500" (every attack) or "event.1.at_s=10".

@@ -41,10 +41,13 @@ void Bots::open(double now_s) {
   const size_t index = random_.below(hosts_.size());
   if (const auto resting = resting_.extract(index)) return ask(*resting.mapped());
   if (bots_.size() >= max_connections_) close(bots_.begin());
-  const SourceHost& host = hosts_[index];
+  SourceHost host = hosts_[index];
   const auto bot = bots_.insert(
       bots_.end(),
       Bot{.host = index, .persona = Persona::of_bot(attack_, clients_, host, random_), .next_s = now_s});
+  if (!host.address.is_v4())
+    host.address =
+        packet::ip_address_of(internet::anywhere_in_twin(internet::ipv4_of(host.address), random_));
   HttpConnection::Handlers handlers{.on_open = [this, bot] { on_open(bot); },
                                     .on_response = [this, bot](const Response&) { on_response(bot); },
                                     .on_end = [this, bot](history::Ending) { close(bot); }};

@@ -27,7 +27,7 @@ void Boundary::on_leaving(int site, ByteView packet) {
   if (!leak || ++leaks_[static_cast<size_t>(leak->position)] > kMostLeaksRecorded) return;
   leak->at = Clock::now();
   leak->site = site;
-  leak->client_machine = witness_of(leak->peer.address.v4(), witnesses_);
+  leak->client_machine = witness_of(packet::address_of(leak->peer.address), witnesses_);
   recorder_.add(std::move(*leak));
 }
 
@@ -43,14 +43,14 @@ void Boundary::on_client(int site, history::Fate fate, ByteView packet) {
   } else if (const std::optional<packet::TooBig> error = packet::parse_too_big(packet)) {
     flow = error->flow;
   }
-  if (population_.find_client(flow.client.v4()) == nullptr) return;
+  if (population_.find_client(flow.client) == nullptr) return;
   const bool lost = fate != history::Fate::delivered;
   const bool is_awaited =
       next_is_awaited_[absl::HashOf(flow.client, flow.client_port) % next_is_awaited_.size()].exchange(
           lost || record.syn);
   if (!record.syn && record.bytes == 0 && !lost && !is_awaited) return;
   record.client = {ip_address_of(flow.client), flow.client_port};
-  record.client_machine = witness_of(flow.client.v4(), witnesses_);
+  record.client_machine = witness_of(flow.client, witnesses_);
   recorder_.add(record);
 }
 

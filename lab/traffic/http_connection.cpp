@@ -58,7 +58,8 @@ class HttpConnection::State final : public Poller::Watcher, public std::enable_s
     if (record_.http2) http2_ = std::make_unique<Http2End>(Http2End::Role::client);
     if (dialer.tls_ && depth != Depth::tcp_only) tls_.emplace(*dialer.tls_, unsent_, hello, record_.http2);
     record_.dialled = Clock::now();
-    error_ = connect_to(socket_.get(), dialer.destination_.service);
+    error_ = connect_to(socket_.get(), internet::in_family_of(local_endpoint(socket_.get()).address,
+                                                              dialer.destination_.service));
     record_.client = local_endpoint(socket_.get());
     poller_.add(socket_.get(), *this);
   }

@@ -7,6 +7,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "lab/internet/twins.hpp"
+
 namespace seawall::lab::traffic {
 namespace {
 
@@ -14,31 +16,60 @@ using boost::endian::load_big_u16;
 using boost::endian::load_big_u32;
 using history::Position;
 
-constexpr size_t kIpHeaderBytes = 20;
 constexpr size_t kTcpHeaderBytes = 20;
-constexpr size_t kSourceOffset = 12;
-constexpr size_t kDestinationOffset = 16;
+
+/// The fixed part of an IP header, which ends with its two addresses.
+struct IpHeader {
+  size_t bytes = 0;
+  size_t address_bytes = 0;
+
+  [[nodiscard]] size_t source() const { return bytes - 2 * address_bytes; }
+  [[nodiscard]] size_t destination() const { return bytes - address_bytes; }
+  /// Whether the four bytes at `offset` lie within the address at `field`.
+  [[nodiscard]] bool holds(size_t field, size_t offset) const {
+    return offset >= field && offset + 4 <= field + address_bytes;
+  }
+  [[nodiscard]] IpAddress read(ByteView packet, size_t field) const {
+    return IpAddress::from_bytes(packet.subspan(field, address_bytes));
+  }
+};
+constexpr IpHeader kIpv4Header{20, 4};
+constexpr IpHeader kIpv6Header{40, 16};
 
 /// Where the parts of a packet begin. The scanner reads them for itself, and trusts no parser of the
-/// product's.
+/// product's. No site has reason to send an extension header, so one counts as payload, where any match
+/// tells.
 struct Layout {
   size_t transport = 0;
   size_t payload = 0;
   size_t end = 0;  ///< What follows is the frame's padding.
   std::uint8_t protocol = 0;
-  bool is_ipv4 = false;
+  std::optional<IpHeader> ip;
   bool from_service = false;
 };
 
 Layout layout_of(ByteView packet, const Endpoint& service) {
-  if (packet.size() < kIpHeaderBytes || packet[0] >> 4U != 4) return {.end = packet.size()};
-  Layout layout{.transport = (packet[0] & 15U) * size_t{4}, .protocol = packet[9], .is_ipv4 = true};
-  layout.end = std::min<size_t>(load_big_u16(&packet[2]), packet.size());
+  Layout layout{.end = packet.size()};
+  if (packet.size() >= kIpv4Header.bytes && packet[0] >> 4U == 4) {
+    layout = {.transport = (packet[0] & 15U) * size_t{4},
+              .end = load_big_u16(&packet[2]),
+              .protocol = packet[9],
+              .ip = kIpv4Header};
+  } else if (packet.size() >= kIpv6Header.bytes && packet[0] >> 4U == 6) {
+    layout = {.transport = kIpv6Header.bytes,
+              .end = kIpv6Header.bytes + load_big_u16(&packet[4]),
+              .protocol = packet[6],
+              .ip = kIpv6Header};
+  } else {
+    return layout;
+  }
+  layout.end = std::min(layout.end, packet.size());
   layout.payload = layout.transport;
   if (layout.protocol == IPPROTO_TCP && layout.transport + kTcpHeaderBytes <= layout.end) {
     layout.payload += (packet[layout.transport + 12] >> 4U) * size_t{4};
-    layout.from_service = load_big_u32(&packet[kSourceOffset]) == service.address.v4() &&
-                          load_big_u16(&packet[layout.transport]) == service.port;
+    const Endpoint sender{layout.ip->read(packet, layout.ip->source()),
+                          load_big_u16(&packet[layout.transport])};
+    layout.from_service = sender == internet::in_family_of(sender.address, service);
   }
   layout.payload = std::min(layout.payload, layout.end);
   return layout;
@@ -75,22 +106,26 @@ Position position_in_tcp_header(ByteView packet, const Layout& layout, size_t of
 /// Chance is settled by position. No field holds four bytes that straddle two, and the service's peer
 /// supplied the destination itself.
 Position position_of(ByteView packet, const Layout& layout, size_t offset) {
-  if (!layout.is_ipv4 || offset == kSourceOffset) return Position::telling;
-  if (offset == kDestinationOffset) return layout.from_service ? Position::dictated : Position::telling;
-  if (offset < kIpHeaderBytes) return Position::dictated;
+  const std::optional<IpHeader>& ip = layout.ip;
+  if (!ip || ip->holds(ip->source(), offset)) return Position::telling;
+  if (ip->holds(ip->destination(), offset))
+    return layout.from_service ? Position::dictated : Position::telling;
+  if (offset < ip->bytes) return Position::dictated;
   if (offset + 4 <= layout.transport || offset >= layout.payload) return Position::telling;
   return layout.payload < layout.transport + kTcpHeaderBytes ? Position::telling
                                                              : position_in_tcp_header(packet, layout, offset);
 }
 
 std::string name_place(const Layout& layout, size_t offset) {
-  if (!layout.is_ipv4) return fmt::format("a frame that is not IPv4, at byte {}", offset);
-  if (offset == kSourceOffset) return "the source address";
-  if (offset == kDestinationOffset) return "the destination address";
+  const std::optional<IpHeader>& ip = layout.ip;
+  if (!ip) return fmt::format("a frame that is not IP, at byte {}", offset);
+  if (ip->holds(ip->source(), offset)) return "the source address";
+  if (ip->holds(ip->destination(), offset)) return "the destination address";
   if (offset < layout.transport) return fmt::format("the IP header, at byte {}", offset);
   if (offset < layout.payload) return fmt::format("the TCP header, at byte {}", offset);
   if (offset >= layout.end) return fmt::format("the frame's padding, at byte {}", offset);
-  if (layout.protocol == IPPROTO_ICMP) return fmt::format("an ICMP message, at byte {}", offset);
+  if (layout.protocol == IPPROTO_ICMP || layout.protocol == IPPROTO_ICMPV6)
+    return fmt::format("an ICMP message, at byte {}", offset);
   return fmt::format("the payload of IP protocol {}, at byte {}", layout.protocol, offset);
 }
 
@@ -115,7 +150,7 @@ std::optional<history::Leak> LeakScanner::scan_packet(ByteView packet) const {
                         .evidence = fmt::format("{:02x}", fmt::join(packet, "")),
                         .position = position};
     if (position == Position::cookie) {
-      found.peer = {IpAddress::from_v4(load_big_u32(&packet[kDestinationOffset])),
+      found.peer = {layout.ip->read(packet, layout.ip->destination()),
                     load_big_u16(&packet[layout.transport + offsetof(tcphdr, th_dport)])};
     }
     return found;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/internet/twins.hpp"
+
 namespace seawall::lab::traffic {
 namespace {
 
@@ -19,12 +21,16 @@ constexpr size_t kWritesKept = 160;
 
 }  // namespace
 
-Markers::Markers(const Prefix& space, int witness, int witnesses) {
+Markers::Markers(const Prefix& space, int witness, int witnesses, bool with_ipv6) : with_ipv6_(with_ipv6) {
   count_ = ((1U << (32 - space.length())) - kConnectionAddresses) / witnesses;
   first_ = space.address().v4() + kConnectionAddresses + witness * count_;
-  if (witness == 0)
-    connections_ = {IpAddress::from_v4(space.address().v4() + 1),
-                    IpAddress::from_v4(space.address().v4() + 2)};
+  if (witness == 0) connections_ = {marker(space.address().v4() + 1, 1), marker(space.address().v4() + 2, 2)};
+}
+
+// In pairs, since the first markers take turns at their later steps.
+IpAddress Markers::marker(std::uint32_t ipv4, std::uint32_t index) const {
+  const IpAddress address = IpAddress::from_v4(ipv4);
+  return with_ipv6_ && index / 2 % 2 == 1 ? internet::twin_of(address) : address;
 }
 
 bool Markers::is_connection(const IpAddress& marker) const {

@@ -24,8 +24,8 @@ struct Beacon {
 /// Shared by the threads that write rules and the one that probes.
 class Markers {
  public:
-  /// Takes this witness's share of `space`, a /16.
-  Markers(const Prefix& space, int witness, int witnesses);
+  /// Takes this witness's share of `space`, a /16. `with_ipv6`, half of the markers are twins.
+  Markers(const Prefix& space, int witness, int witnesses, bool with_ipv6 = false);
 
   /// A source that no rule ever covers.
   [[nodiscard]] IpAddress control() const { return address(0); }
@@ -53,11 +53,13 @@ class Markers {
     Instant until;
   };
 
-  [[nodiscard]] IpAddress address(std::uint32_t index) const { return IpAddress::from_v4(first_ + index); }
+  [[nodiscard]] IpAddress address(std::uint32_t index) const { return marker(first_ + index, index); }
+  [[nodiscard]] IpAddress marker(std::uint32_t ipv4, std::uint32_t index) const;
   history::MarkerChange add_fresh();
   void toggle_connections(history::RuleWrite& write);
   void make_beacon(history::RuleWrite& write);
 
+  bool with_ipv6_;
   std::uint32_t first_;
   std::uint32_t count_;
   std::vector<IpAddress> connections_;

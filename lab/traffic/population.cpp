@@ -69,6 +69,11 @@ Population::Population(const scenario::Scenario& scenario, double scale,
                                                        kConnectionsPerPart * witnesses))) {
   Random random(scenario.seed, "population");
   AddressBook book(networks, witnesses, random);
+  // It has draws of its own, so that the same hosts are in the same places at any share.
+  Random families(scenario.seed, "families");
+  const auto choose_family = [&](SourceHost& host, double ipv6_share) {
+    if (families.chance(ipv6_share)) host.address = internet::twin_of(host.address);
+  };
 
   const internet::Weighted client_weights =
       weigh(networks, [](const SourceNetwork& network) { return network.client_weight; });
@@ -80,12 +85,13 @@ Population::Population(const scenario::Scenario& scenario, double scale,
     const bool shared = random.chance(scenario.clients.nat_share);
     const bool joins = shared && nat && ++behind_nat % kClientsBehindOneNat != 0;
     SourceHost host = joins ? *nat : book.take(client_weights, static_cast<int>(index % witnesses));
-    const auto [earlier, fresh] = by_address_.emplace(host.address.v4(), index);
+    const auto [earlier, fresh] = by_address_.emplace(internet::ipv4_of(host.address), index);
     if (!fresh) {  // the world knows both by address
       host = clients_[earlier->second];
     } else {
       host.small_mtu = random.chance(scenario.clients.small_mtu_share);
       host.timestamps = !random.chance(scenario.clients.no_timestamps_share);
+      choose_family(host, scenario.clients.ipv6_share);
     }
     host.direct_round_trip = networks[host.network].direct_round_trip;
     if (shared) nat = host;
@@ -98,7 +104,8 @@ Population::Population(const scenario::Scenario& scenario, double scale,
     const internet::Weighted weights =
         weigh(networks, [&](const SourceNetwork& network) { return network.bot_weights.at(index); });
     const size_t count = std::max(1.0, std::round(scenario.attacks[index].bot_addresses / scale));
-    while (bots.size() < count) bots.push_back(book.take(weights));
+    while (bots.size() < count)
+      choose_family(bots.emplace_back(book.take(weights)), scenario.attacks[index].ipv6_share);
   }
 
   for (const scenario::Merchants& group : scenario.merchants) {
@@ -108,6 +115,7 @@ Population::Population(const scenario::Scenario& scenario, double scale,
       host.merchant = true;
       ++merchants_;
       by_address_.emplace(host.address.v4(), clients_.size());
+      choose_family(host, scenario.clients.ipv6_share);
       clients_.push_back(host);
     }
   }
@@ -120,8 +128,8 @@ std::vector<SourceHost> Population::hosts_of(size_t part) const {
   return hosts;
 }
 
-const SourceHost* Population::find_client(std::uint32_t address) const {
-  const auto found = by_address_.find(address);
+const SourceHost* Population::find_client(const packet::Address& address) const {
+  const auto found = by_address_.find(internet::ipv4_of(address));
   return found == by_address_.end() ? nullptr : &clients_[found->second];
 }
 

@@ -7,14 +7,15 @@
 #include <span>
 #include <vector>
 
+#include "lab/internet/twins.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/traffic/stage.hpp"
 
 namespace seawall::lab::traffic {
 
 /// Which of the machines that run clients has the sockets of this address, and so gets its packets.
-inline int witness_of(std::uint32_t address, int witnesses) {
-  return static_cast<int>(address % witnesses);
+inline int witness_of(const packet::Address& address, int witnesses) {
+  return static_cast<int>(internet::ipv4_of(address) % witnesses);
 }
 
 struct SourceHost {
@@ -25,7 +26,9 @@ struct SourceHost {
   Duration direct_round_trip{};
   bool merchant = false;
 
-  [[nodiscard]] int witness(int witnesses) const { return witness_of(address.v4(), witnesses); }
+  [[nodiscard]] int witness(int witnesses) const {
+    return witness_of(packet::address_of(address), witnesses);
+  }
 };
 BOOST_DESCRIBE_STRUCT(SourceHost, (), (address, network, timestamps, small_mtu, direct_round_trip, merchant))
 
@@ -43,8 +46,8 @@ class Population {
   [[nodiscard]] const std::vector<SourceHost>& clients() const { return clients_; }
   [[nodiscard]] std::span<const SourceHost> merchants() const { return std::span(clients_).last(merchants_); }
   [[nodiscard]] const std::vector<SourceHost>& bots(size_t attack) const { return bots_.at(attack); }
-  /// The clean client at an address, or null.
-  [[nodiscard]] const SourceHost* find_client(std::uint32_t address) const;
+  /// The clean client at an address or its twin, or null.
+  [[nodiscard]] const SourceHost* find_client(const packet::Address& address) const;
 
  private:
   size_t parts_;

@@ -122,13 +122,15 @@ std::uint32_t Prober::send_round(int site, const std::vector<IpAddress>& markers
 }
 
 Bytes Prober::probe_packet(const IpAddress& marker, std::uint32_t number) {
-  packet::TcpPacket tcp{.ip = {.source = marker.v4(), .destination = stage_.service.address.v4()},
-                        .source_port = static_cast<std::uint16_t>(1024 + random_.below(60'000)),
-                        .destination_port = stage_.service.port,
-                        .sequence = number,
-                        .flags = packet::kSyn,
-                        .options = {.mss = 1460}};
-  if (const Connection* connection = connection_of(marker.v4())) {
+  packet::TcpPacket tcp{
+      .ip = {.source = packet::address_of(marker),
+             .destination = packet::address_of(internet::in_family_of(marker, stage_.service).address)},
+      .source_port = static_cast<std::uint16_t>(1024 + random_.below(60'000)),
+      .destination_port = stage_.service.port,
+      .sequence = number,
+      .flags = packet::kSyn,
+      .options = {.mss = 1460}};
+  if (const Connection* connection = connection_of(tcp.ip.source)) {
     tcp.source_port = connection->port;
     // Far enough back to be old data, and equal to the probe's number in its low bits.
     tcp.sequence =
@@ -141,9 +143,9 @@ Bytes Prober::probe_packet(const IpAddress& marker, std::uint32_t number) {
   return packet::build_tcp(tcp);
 }
 
-Prober::Connection* Prober::connection_of(std::uint32_t marker) {
+Prober::Connection* Prober::connection_of(const packet::Address& marker) {
   for (Connection& connection : connections_) {
-    if (connection.marker.v4() == marker) return &connection;
+    if (packet::address_of(connection.marker) == marker) return &connection;
   }
   return nullptr;
 }
@@ -151,7 +153,7 @@ Prober::Connection* Prober::connection_of(std::uint32_t marker) {
 void Prober::on_answer(ByteView packet) {
   const std::optional<packet::TcpPacket> tcp = packet::parse_tcp(packet);
   if (!tcp || (tcp->flags & packet::kAck) == 0) return;
-  Connection* connection = connection_of(tcp->ip.destination.v4());
+  Connection* connection = connection_of(tcp->ip.destination);
   if (connection == nullptr) {
     answer_to(tcp->acknowledgement - 1) = Clock::now();
   } else if (const std::optional<std::uint32_t> duplicate = duplicate_byte(packet)) {

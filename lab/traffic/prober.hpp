@@ -61,7 +61,7 @@ class Prober {
   /// Returns the number of the first marker's probe.
   std::uint32_t send_round(int site, const std::vector<IpAddress>& markers);
   Bytes probe_packet(const IpAddress& marker, std::uint32_t number);
-  Connection* connection_of(std::uint32_t marker);
+  Connection* connection_of(const packet::Address& marker);
   std::atomic<Instant>& answer_to(std::uint32_t probe) { return answers_[probe % answers_.size()]; }
 
   const Stage& stage_;

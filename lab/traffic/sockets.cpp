@@ -18,7 +18,7 @@ void enable(int fd, int level, int option) {
 /// `options`, each with its level, are enabled first.
 UniqueFd bound_stream_socket(const NetworkNamespace& network, const Endpoint& own,
                              std::initializer_list<std::pair<int, int>> options) {
-  UniqueFd fd = network.open_socket(SOCK_STREAM);
+  UniqueFd fd = network.open_socket(SOCK_STREAM, own.address.is_v4() ? AF_INET : AF_INET6);
   for (const auto [level, option] : options) enable(fd.get(), level, option);
   enable(fd.get(), IPPROTO_IP, IP_FREEBIND);
   enable(fd.get(), IPPROTO_TCP, TCP_NODELAY);

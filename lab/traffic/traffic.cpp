@@ -1,7 +1,5 @@
 #include "lab/traffic/traffic.hpp"
 
-#include <boost/endian/conversion.hpp>
-
 #include "base/error.hpp"
 #include "lab/traffic/application_workers.hpp"
 #include "lab/traffic/boundary.hpp"
@@ -26,7 +24,7 @@ struct Traffic::Parts {
   Boundary boundary{stage, scenario.clients.tls,
                     static_cast<size_t>(scenario.count_of(scenario::NodeKind::machine)), population,
                     recorder};
-  Markers markers{stage.markers, stage.witness, stage.witnesses};
+  Markers markers{stage.markers, stage.witness, stage.witnesses, scenario.has_ipv6()};
 
   std::map<int, ApplicationWorkers> applications;  // of the origins on this machine
 
@@ -152,11 +150,11 @@ void Traffic::probe_hard(int site) {
 }
 
 void Traffic::tap_leaving(int site, ByteView packet) {
-  constexpr size_t kDestinationOffset = 16;
   parts_->boundary.on_leaving(site, packet);
-  if (packet.size() < sizeof(packet::Ipv4Header)) return;
+  const auto parsed = packet::parse_ip(packet);
+  if (!parsed) return;
   const Prefix& markers = parts_->stage.markers;
-  const std::uint32_t destination = boost::endian::load_big_u32(&packet[kDestinationOffset]);
+  const std::uint32_t destination = internet::ipv4_of(parsed->ip.destination);
   if ((destination ^ markers.address().v4()) >> (32 - markers.length()) == 0)
     parts_->prober.on_answer(packet);
 }

@@ -160,6 +160,11 @@ std::vector<CableIndex> Layout::cables_at(StationIndex station) const {
   return cables;
 }
 
+std::span<const Family> Layout::families() const {
+  static constexpr std::array kAll{internet::kIpv4, internet::kIpv6};
+  return std::span(kAll).first(scenario.has_ipv6() ? 2 : 1);
+}
+
 Endpoint Layout::service() const {
   return {IpAddress::from_v4(kServiceAddress), static_cast<std::uint16_t>(scenario.clients.tls ? 443 : 80)};
 }

@@ -3,16 +3,22 @@
 //   203.0.113.0/24  the anycast prefix        10.0.0.0/8     the backhaul
 //   240.0.0.0/5     the source networks       172.16.0.0/12  a /31 for each cable
 //   198.18.0.0/16   the sources of probes     100.64.0.0/10 and 248.0.0.0/6  what churned rules cover
+//
+// With IPv6, all but the backhaul and the churned rules have their twins as well.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
+#include <span>
+
 #include "lab/history/records.hpp"
 #include "lab/internet/topology.hpp"
+#include "lab/internet/twins.hpp"
 #include "lab/world/placement.hpp"
 
 namespace seawall::lab::world {
 
+using internet::Family;
 using internet::LinkIndex;
 using internet::NetworkIndex;
 using internet::SiteIndex;
@@ -88,6 +94,8 @@ class Layout {
     return topology.links[link_of(cable)].site * site_size() + cable % site_size();
   }
 
+  /// IPv4, and IPv6 if any client or attack of the scenario uses it.
+  [[nodiscard]] std::span<const Family> families() const;
   [[nodiscard]] Endpoint service() const;
   [[nodiscard]] std::string service_url() const;
   /// An origin's cap at this scale.

@@ -4,6 +4,8 @@
 
 #include <numeric>
 
+#include "base/error.hpp"
+
 namespace seawall::lab::world {
 namespace {
 
@@ -27,6 +29,14 @@ Treated totals_of(const TreatmentTally& tally) {
   return totals;
 }
 
+/// Networks break ties differently in each family, so many reach another site over IPv6.
+std::vector<internet::Routing> make_routings(const Layout& layout) {
+  std::vector<internet::Routing> routings;
+  for (const Family family : layout.families())
+    routings.emplace_back(layout.topology, layout.scenario.seed + (family << 32));
+  return routings;
+}
+
 }  // namespace
 
 World::World(const Layout& layout, const traffic::Population& population, history::Recorder& recorder,
@@ -34,7 +44,7 @@ World::World(const Layout& layout, const traffic::Population& population, histor
     : layout_(layout),
       recorder_(recorder),
       node_options_(std::move(node_options)),
-      routing_(layout.topology, layout.scenario.seed),
+      routings_(make_routings(layout)),
       adjacencies_(layout.cable_count()),
       heard_(layout.topology.links.size()),
       congestion_(layout, population),
@@ -50,14 +60,16 @@ World::World(const Layout& layout, const traffic::Population& population, histor
 
 void World::follow_session(CableIndex cable, const Adjacency& adjacency, Instant at) {
   const Adjacency before = std::exchange(adjacencies_[cable], adjacency);
-  if (before.announcement != adjacency.announcement)
-    record_announcement(cable, adjacency.announcement, when_sent(wire_.bgp_sent_ms(cable), at));
+  if (before.of_either() != adjacency.of_either())
+    record_announcement(cable, adjacency.of_either(), when_sent(wire_.bgp_sent_ms(cable), at));
   const LinkIndex link = layout_.link_of(cable);
   const auto machines = std::span(adjacencies_).subspan(layout_.first_cable(link), layout_.site_size());
   if (before.flows != adjacency.flows) flow_routers_.hear(link, machines, at);
-  const Multipath route(machines);
-  wire_.tally(link).next_hops = route.next_hops;
-  hear(link, route.best);
+  for (const Family family : layout_.families()) {
+    const Multipath route(machines, family);
+    wire_.tally(link).next_hops[family] = route.next_hops;
+    hear(family, link, route.best);
+  }
 }
 
 void World::miss_bfd(StationIndex station) {
@@ -70,7 +82,7 @@ std::uint32_t World::machines_in_use(SiteIndex site) {
   MachineSet announcing = 0;
   MachineSet any = 0;
   for (const LinkIndex link : layout_.topology.sites[site].links)
-    (heard(link) ? announcing : any) |= wire_.tally(link).next_hops;
+    (heard(link) ? announcing : any) |= wire_.tally(link).next_hops[internet::kIpv4];
   return std::popcount(announcing != 0 ? announcing : any);
 }
 
@@ -82,14 +94,16 @@ Fleet World::power_on_hosts() {
   return fleet;
 }
 
-void World::hear(LinkIndex link, internet::Announcement announcement) {
+void World::hear(Family family, LinkIndex link, internet::Announcement announcement) {
   const std::scoped_lock lock(hearing_);
-  if (std::exchange(heard_[link], announcement) != announcement) news_.emplace_back(link, announcement);
+  internet::Announcement& held =
+      family == internet::kIpv4 ? heard_[link].announcement : heard_[link].ipv6_announcement;
+  if (std::exchange(held, announcement) != announcement) news_.emplace_back(family, link, announcement);
 }
 
 internet::Announcement World::heard(LinkIndex link) {
   const std::scoped_lock lock(hearing_);
-  return heard_[link];
+  return heard_[link].of_either();
 }
 
 void World::record_announcement(CableIndex cable, internet::Announcement announcement, Instant at) {
@@ -139,16 +153,17 @@ void World::move_routes(Instant now) {
     const std::scoped_lock lock(hearing_);
     return std::exchange(news_, {});
   }();
-  for (const auto& [link, announcement] : news) routing_.announce(link, announcement, seconds(now));
-  if (starting_up_ && !news.empty()) routing_.settle_now();
-  routing_.advance(seconds(now));
+  for (const auto& [family, link, announcement] : news)
+    routings_[family].announce(link, announcement, seconds(now));
+  for (internet::Routing& routing : routings_) {
+    if (starting_up_ && !news.empty()) routing.settle_now();
+    routing.advance(seconds(now));
+  }
 }
 
 std::shared_ptr<const Conditions> World::conditions_at(Instant now, const std::vector<Volume>& clean) {
   auto conditions = std::make_shared<Conditions>();
-  for (NetworkIndex network = 0; network < layout_.topology.networks.size(); ++network) {
-    conditions->routes.push_back(routing_.route(network));
-  }
+  for (const Family family : layout_.families()) conditions->routes[family] = routings_[family].routes();
   conditions->links = congestion_.update(seconds(now), conditions->routes, clean);
   conditions->backhaul = backhaul_;
   conditions->open_flows = open_flows_;
@@ -182,7 +197,10 @@ void World::record_load(Instant now) {
 void World::record_internet(Instant now) {
   int unrouted = 0;
   for (NetworkIndex network = 0; network < layout_.topology.networks.size(); ++network) {
-    unrouted += routing_.route(network).link == internet::kNoLink ? 1 : 0;
+    const auto is_unrouted = [&](const internet::Routing& each) {
+      return each.route(network).link == internet::kNoLink;
+    };
+    unrouted += std::ranges::any_of(routings_, is_unrouted) ? 1 : 0;
   }
   for (const StationIndex gateway : layout_.with_role(Role::gateway)) {
     if (layout_.is_here(gateway)) flood_at_gateways_ += gateway_taps_[gateway].poll(fleet_.at(gateway).pid());
@@ -194,7 +212,7 @@ void World::record_internet(Instant now) {
   }
   const Duration lateness = wire_.take_worst_lateness();
   if (starting_up_) return;
-  recorder_.add(history::InternetState{now, static_cast<int>(routing_.damped_networks()), unrouted,
+  recorder_.add(history::InternetState{now, static_cast<int>(routing().damped_networks()), unrouted,
                                        flood_at_gateways_});
   if (lateness < kNotableLateness) return;
   const std::string what =
@@ -204,6 +222,8 @@ void World::record_internet(Instant now) {
 }
 
 void World::add_attack(const scenario::Attack& attack, Instant zero) {
+  if (attack.ipv6_share > 0 && !layout_.scenario.has_ipv6())
+    throw InputError("this lab has no IPv6: start it with --set clients.ipv6_share=0.4");
   congestion_.add_attack(attack, seconds(zero));
 }
 
@@ -218,8 +238,9 @@ void World::repair(int event) {
 }
 
 bool World::is_announcing(SiteIndex site) const {
-  return std::ranges::any_of(layout_.topology.sites[site].links,
-                             [&](LinkIndex link) { return routing_.announcements()[link].has_value(); });
+  return std::ranges::any_of(layout_.topology.sites[site].links, [&](LinkIndex link) {
+    return routings_[internet::kIpv4].announcements()[link].has_value();
+  });
 }
 
 std::vector<double> World::connections() const {
@@ -233,7 +254,7 @@ std::vector<double> World::connections() const {
 std::vector<double> World::by_site(const std::vector<double>& by_network) const {
   std::vector<double> sums(layout_.topology.sites.size());
   for (NetworkIndex network = 0; network < by_network.size(); ++network) {
-    const LinkIndex link = routing_.route(network).link;
+    const LinkIndex link = routings_[internet::kIpv4].route(network).link;
     if (link != internet::kNoLink) sums[layout_.topology.links[link].site] += by_network[network];
   }
   return sums;

@@ -28,7 +28,8 @@ class World {
   void tick(Instant now);
 
   /// What a neighbour now holds. Any thread may call it.
-  void hear(LinkIndex link, internet::Announcement announcement);
+  void hear(Family family, LinkIndex link, internet::Announcement announcement);
+  /// In either family.
   [[nodiscard]] internet::Announcement heard(LinkIndex link);
   void record_announcement(CableIndex cable, internet::Announcement announcement, Instant at);
   /// The routers' BFD will notice that this machine of a site has died.
@@ -54,7 +55,7 @@ class World {
   [[nodiscard]] std::vector<double> connections() const;
   /// The sum for each site, over the networks whose route leads there.
   [[nodiscard]] std::vector<double> by_site(const std::vector<double>& by_network) const;
-  internet::Routing& routing() { return routing_; }
+  internet::Routing& routing(Family family = internet::kIpv4) { return routings_[family]; }
   Wire& wire() { return wire_; }
   Outside& outside() { return outside_; }
   Fleet& fleet() { return fleet_; }
@@ -85,11 +86,11 @@ class World {
   const Instant born_ = Clock::now();
   bool starting_up_ = true;
 
-  internet::Routing routing_;
-  std::vector<Adjacency> adjacencies_;  // By cable, for the speakers' thread alone.
+  std::vector<internet::Routing> routings_;  // By family.
+  std::vector<Adjacency> adjacencies_;       // By cable, for the speakers' thread alone.
   std::mutex hearing_;
-  std::vector<internet::Announcement> heard_;
-  std::vector<std::pair<LinkIndex, internet::Announcement>> news_;
+  std::vector<Adjacency> heard_;  // By link.
+  std::vector<std::tuple<Family, LinkIndex, internet::Announcement>> news_;
   FlowRouters flow_routers_{layout_};
   Congestion congestion_;
   Impairments impairments_;

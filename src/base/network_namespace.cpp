@@ -89,10 +89,10 @@ void NetworkNamespace::visit(const std::function<void()>& work) const {
   work();
 }
 
-UniqueFd NetworkNamespace::open_socket(int type) const {
+UniqueFd NetworkNamespace::open_socket(int type, int family) const {
   UniqueFd socket;
   visit([&] {
-    socket.reset(check_errno(::socket(AF_INET, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket"));
+    socket.reset(check_errno(::socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket"));
   });
   return socket;
 }

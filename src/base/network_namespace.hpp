@@ -3,6 +3,8 @@
 // leads to the host's network.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <functional>
 #include <optional>
 #include <string>
@@ -31,8 +33,8 @@ class NetworkNamespace {
 
   /// Runs `work` with the calling thread inside. Sockets and children that it makes stay there.
   void visit(const std::function<void()>& work) const;
-  /// A non-blocking IPv4 socket.
-  [[nodiscard]] UniqueFd open_socket(int type) const;
+  /// A non-blocking socket.
+  [[nodiscard]] UniqueFd open_socket(int type, int family = AF_INET) const;
 
   /// Returns the far end of a new device, non-blocking. The device goes when that is closed. With many
   /// queues, each call for the same name adds one.

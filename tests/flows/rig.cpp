@@ -295,9 +295,7 @@ packet::Flow Rig::flow_from(std::uint16_t port) const {
 UniqueFd Rig::dial(std::uint16_t port) {
   using SocketAddress = boost::asio::ip::tcp::endpoint;
   const auto to = to_asio<SocketAddress>(over_ipv6 ? kIpv6Service : kService);
-  UniqueFd socket;
-  outside.visit(
-      [&] { socket.reset(::socket(to.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); });
+  UniqueFd socket = outside.open_socket(SOCK_STREAM, to.protocol().family());
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   const SocketAddress from(to.protocol(), port);

@@ -48,6 +48,35 @@ TEST_F(LeakScanner, SettlesChanceByPosition) {
   EXPECT_EQ(scan(packet::build_tcp(reply), false), "the payload of IP protocol 6, at byte 40, in binary");
 }
 
+TEST_F(LeakScanner, ReadsIpv6AsStrictly) {
+  const packet::Address own = internet::twin_of(service.address.v4());
+  const packet::Address client = internet::twin_of(reply.ip.destination.v4());
+  reply.ip = {own, client};
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "");
+  for (const packet::Address& telling :
+       {internet::twin_of(hidden.v4()), packet::Address(own.high, hidden.v4())}) {
+    EXPECT_EQ(scan(packet::build_udp({telling, client}, 1, 1, {})), "the source address, in binary");
+    EXPECT_EQ(scan(packet::build_udp({own, telling}, 1, 1, {})), "the destination address, in binary");
+  }
+  EXPECT_EQ(scan(packet::build_icmp(reply.ip, 1, 0, 0, hidden.bytes())),
+            "an ICMP message, at byte 48, in binary");
+
+  packet::TcpPacket other = reply;
+  other.sequence = hidden.v4();
+  other.flags = packet::kSyn | packet::kAck;
+  const auto cookie = traffic::LeakScanner({&hidden, 1}, service, true).scan_packet(packet::build_tcp(other));
+  EXPECT_EQ(cookie->position, history::Position::cookie);
+  EXPECT_EQ(cookie->peer, (Endpoint{packet::ip_address_of(client), 5000}));
+
+  other = reply;
+  const Bytes extension{packet::kTcp, 0, 0x1e, 4, 10, 7, 0, 2};
+  other.ip.options = extension;
+  EXPECT_EQ(scan(packet::build_tcp(other)), "the payload of IP protocol 60, at byte 44, in binary");
+  reply.payload = hidden.bytes();
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "");
+  EXPECT_EQ(scan(packet::build_tcp(reply), false), "the payload of IP protocol 6, at byte 60, in binary");
+}
+
 TEST_F(LeakScanner, LooksInTcpOptions) {
   reply.flags = packet::kSyn | packet::kAck;
   reply.options.timestamps = {1, hidden.v4()};
@@ -62,7 +91,7 @@ TEST_F(LeakScanner, LooksInTcpOptions) {
 TEST_F(LeakScanner, LooksInFramesThatAreNotIp) {
   Bytes arp(38, 0xff);
   arp.insert(arp.end(), hidden.bytes().begin(), hidden.bytes().end());
-  EXPECT_EQ(scan(arp), "a frame that is not IPv4, at byte 38, in binary");
+  EXPECT_EQ(scan(arp), "a frame that is not IP, at byte 38, in binary");
 }
 
 TEST_F(LeakScanner, LooksInPaddingAndInEitherByteOrder) {

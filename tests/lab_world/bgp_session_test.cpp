@@ -43,6 +43,31 @@ struct BgpSessionTest : testing::Test {
   BgpSession session{{64500, kSiteAsn, IpAddress::from_v4(1), *IpAddress::parse("203.0.113.10")}, start};
 };
 
+TEST_F(BgpSessionTest, FollowsEachFamilyApart) {
+  const auto update = [](std::uint8_t code, Bytes value) {
+    value.insert(value.end(), {40, 0x20, 0x02, 203, 0, 113});
+    Bytes body{0,
+               0,
+               0,
+               static_cast<std::uint8_t>(3 + value.size()),
+               0x80,
+               code,
+               static_cast<std::uint8_t>(value.size())};
+    body.insert(body.end(), value.begin(), value.end());
+    return message(2, body);
+  };
+  Bytes reach{0, 2, 1, 16};
+  reach.resize(reach.size() + 16 + 1);
+  establish();
+  session.handle_bytes(update(14, reach), start);
+  EXPECT_EQ(session.prepends(internet::kIpv6), 0);
+  EXPECT_EQ(session.prepends(), std::nullopt);
+  session.handle_bytes(announce(kService, 3), start);
+  session.handle_bytes(update(15, {0, 2, 1}), start);
+  EXPECT_EQ(session.prepends(internet::kIpv6), std::nullopt);
+  EXPECT_EQ(session.prepends(), 2);
+}
+
 TEST_F(BgpSessionTest, FollowsAnnouncementsPrependsAndWithdrawals) {
   establish();
   EXPECT_EQ(session.prepends(), std::nullopt);

@@ -38,6 +38,14 @@ struct Flooded {
   std::vector<Volume> clean{world.layout.topology.links.size()};
 };
 
+TEST(Congestion, AFloodsShareOnIpv6FollowsThatFamilysRoutes) {
+  const double whole = Flooded("[[attack]]").offered_pps(60);
+  Flooded both("[[attack]]\nipv6_share = 0.4");
+  EXPECT_NEAR(both.offered_pps(60) / whole, 1, 1e-6);
+  std::ranges::fill(both.world.routes[internet::kIpv6], internet::Route());
+  EXPECT_NEAR(both.offered_pps(60) / whole, 0.6, 1e-6);
+}
+
 double made_pps(const LinkCondition& link) {
   double pps = 0;
   for (const FloodStream& stream : link.flood) pps += stream.pps;

@@ -11,10 +11,12 @@ using namespace packet;
 constexpr int kPackets = 10'000;
 
 struct Flood {
-  explicit Flood(const std::string& keys, bool forges = true) : world("[[attack]]\n" + keys) {
+  explicit Flood(const std::string& keys, bool forges = true, Family family = internet::kIpv4)
+      : world("[[attack]]\n" + keys) {
     const Forge forge(world.layout, world.population, world.scenario.attacks.front());
     Random random(1);
-    for (Bytes& packet : packets) packet = forge.make({.network = 500, .share = 1, .forges = forges}, random);
+    for (Bytes& packet : packets)
+      packet = forge.make({.network = 500, .share = 1, .forges = forges}, random, family);
   }
 
   [[nodiscard]] double share(const std::function<bool(ByteView)>& holds) const {
@@ -45,6 +47,24 @@ auto has_protocol(std::uint8_t protocol) {
 
 std::uint16_t source_port(ByteView packet) {
   return packet[20] << 8 | packet[21];
+}
+
+TEST(Forge, MakesIpv6FromEverNewAddressesOfItsNetwork) {
+  const Flood flood(
+      "ipv6_share = 1\nvectors = { syn = 0.3, ack = 0.2, udp = 0.2, icmp = 0.2, fragment = 0.1 }", false,
+      internet::kIpv6);
+  const Prefix network = internet::twin_of(flood.world.layout.topology.networks[500].prefix);
+  std::set<std::uint64_t> subnets;
+  for (const Bytes& packet : flood.packets) {
+    const Ip ip = parse_ip(packet).value().ip;
+    ASSERT_TRUE(checksums_hold(packet) && packet.size() <= 1500);
+    ASSERT_TRUE(network.contains(ip_address_of(ip.source)) &&
+                ip.destination == internet::twin_of(kServiceAddress));
+    subnets.insert(ip.source.high);
+  }
+  EXPECT_GT(subnets.size(), 0.99 * kPackets);
+  EXPECT_NEAR(flood.share(has_flags(kSyn)), 0.3, 0.02);
+  EXPECT_NEAR(flood.share(has_protocol(kIcmpv6)), 0.2, 0.02);
 }
 
 TEST(Forge, MakesEachVector) {
@@ -88,7 +108,7 @@ TEST(Forge, SizesFollowFromBitsOverPackets) {
 TEST(Forge, OnlyForgingNetworksUseOtherAddresses) {
   for (const bool forges : {false, true}) {
     const Flood flood("spoof_clean_share = 0.2", forges);
-    const auto source = [](ByteView packet) { return parse_ip(packet)->ip.source; };
+    const auto source = [](ByteView packet) { return parse_ip(packet)->ip.source.v4(); };
     const double own = flood.share([&](ByteView packet) {
       return flood.world.layout.topology.network_of(IpAddress::from_v4(source(packet))) == 500;
     });

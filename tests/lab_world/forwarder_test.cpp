@@ -35,15 +35,21 @@ struct InstantWire : Outlet {
     return std::exchange(delivery, std::nullopt);
   }
 
+  static packet::Address service_for(const traffic::SourceHost& client) {
+    return client.address.is_v4() ? kServiceAddress : internet::twin_of(kServiceAddress);
+  }
+
   std::optional<Delivery> from_client(const traffic::SourceHost& client, std::uint16_t id = 0) {
-    return carry(clients_port(client.timestamps),
-                 packet::build_tcp({.ip = {client.address.v4(), kServiceAddress, 64, id}}));
+    return carry(
+        clients_port(client.timestamps),
+        packet::build_tcp({.ip = {packet::address_of(client.address), service_for(client), 64, id}}));
   }
 
   std::optional<Delivery> to_client(const traffic::SourceHost& client, size_t bytes) {
-    const Bytes payload(bytes - 40);
+    const Bytes payload(bytes - packet::ip_header_bytes(service_for(client)) - 20);
     return carry({PortKind::link, 0},
-                 packet::build_tcp({.ip = {kServiceAddress, client.address.v4()}, .payload = payload}));
+                 packet::build_tcp(
+                     {.ip = {service_for(client), packet::address_of(client.address)}, .payload = payload}));
   }
 
   std::optional<Delivery> between(StationIndex from, StationIndex to) {
@@ -83,14 +89,38 @@ struct InstantWire : Outlet {
 TEST(Forwarder, AClientsPacketFollowsItsRouteAndTakesTheDistance) {
   InstantWire wire;
   const auto& topology = wire.world.layout.topology;
-  const LinkIndex link = wire.world.routes[wire.client.network].link;
+  const LinkIndex link = wire.world.routes[internet::kIpv4][wire.client.network].link;
   const auto delivery = wire.from_client(wire.client);
   EXPECT_EQ(delivery->port, (Port{PortKind::link, link}));
   EXPECT_EQ(delivery->delay, internet::one_way_delay(topology.networks[wire.client.network].location(),
                                                      topology.sites[topology.links[link].site].location));
-  wire.conditions.routes[wire.client.network] = {};
+  wire.conditions.routes[internet::kIpv4][wire.client.network] = {};
   EXPECT_FALSE(wire.from_client(wire.client));
   EXPECT_EQ(wire.fates[history::Fate::no_route], 1);
+}
+
+TEST(Forwarder, Ipv6HasRoutesOfItsOwnAndTheSameSmallPaths) {
+  InstantWire wire({"clients.ipv6_share=0.4", "clients.small_mtu_share=1", "internet.flip_share=0"});
+  const auto& clients = wire.world.population.clients();
+  double on_ipv6 = 0;
+  int elsewhere = 0;
+  for (const traffic::SourceHost& host : clients) {
+    if (host.address.is_v4()) continue;
+    ++on_ipv6;
+    const Port link{PortKind::link, wire.world.routes[internet::kIpv6][host.network].link};
+    elsewhere += link.index != wire.world.routes[internet::kIpv4][host.network].link ? 1 : 0;
+    ASSERT_EQ(wire.from_client(host)->port, link);
+    ASSERT_EQ(wire.to_client(host, 1280)->port, clients_port(host.timestamps));
+    const auto error = wire.to_client(host, 1281);
+    ASSERT_EQ(error->port, link);
+    ASSERT_EQ(packet::parse_too_big(error->packet)->flow.client, packet::address_of(host.address));
+  }
+  EXPECT_NEAR(on_ipv6 / clients.size(), 0.4, 0.04);
+  EXPECT_GT(elsewhere, 0);
+
+  std::ranges::fill(wire.conditions.routes[internet::kIpv6], internet::Route());
+  for (const traffic::SourceHost& host : clients)
+    ASSERT_EQ(wire.from_client(host).has_value(), host.address.is_v4());
 }
 
 TEST(Forwarder, CarriesAsManyBotsAsAnAttackHasAddresses) {
@@ -104,7 +134,7 @@ TEST(Forwarder, CarriesAsManyBotsAsAnAttackHasAddresses) {
 
 TEST(Forwarder, AFullLinkDropsCleanPacketsButNotBgp) {
   InstantWire wire;
-  const LinkIndex link = wire.world.routes[wire.client.network].link;
+  const LinkIndex link = wire.world.routes[internet::kIpv4][wire.client.network].link;
   wire.conditions.links[link].pass = 0.3;
   EXPECT_NEAR(wire.share([&] { return wire.from_client(wire.client).has_value(); }), 0.3, 0.03);
   EXPECT_NEAR(wire.fates[history::Fate::lost], 3500, 150);
@@ -131,7 +161,8 @@ TEST(Forwarder, ASmallPathAnswersALargePacketWithIcmpToTheAnycastAddress) {
   InstantWire wire({"clients.small_mtu_share=1", "internet.flip_share=0"});
   EXPECT_EQ(wire.to_client(wire.client, 1280)->port, clients_port(wire.client.timestamps));
   const auto error = wire.to_client(wire.client, 1281);
-  EXPECT_EQ(error->port, (Port{PortKind::link, wire.world.routes[wire.client.network].link}));
+  EXPECT_EQ(error->port,
+            (Port{PortKind::link, wire.world.routes[internet::kIpv4][wire.client.network].link}));
   EXPECT_EQ(packet::parse_too_big(error->packet)->mtu, 1280);
   EXPECT_EQ(packet::parse_too_big(error->packet)->flow.client, wire.client.address.v4());
 

@@ -21,11 +21,14 @@ TEST(GatewayTap, CountsFloodAndNotCleanSegmentsInAPrivateStack) {
   Random random(1);
   for (std::uint32_t count = 0; count < 1000; ++count) {
     const Bytes clean = packet::build_tcp({.ip = {0xf0000001, kServiceAddress}, .sequence = count});
-    for (const Bytes& packet : {clean, forge.make({.forges = true}, random)}) {
+    const Bytes clean_twin = packet::build_tcp(
+        {.ip = {internet::twin_of(0xf0000001), internet::twin_of(kServiceAddress)}, .sequence = count});
+    for (const Bytes& packet : {clean, clean_twin, forge.make({.forges = true}, random),
+                                forge.make({.forges = true}, random, internet::kIpv6)}) {
       ASSERT_GT(::write(device.get(), packet.data(), packet.size()), 0);
     }
   }
-  EXPECT_EQ(tap.poll(::getpid()), 1000);
+  EXPECT_EQ(tap.poll(::getpid()), 2000);
   EXPECT_EQ(tap.poll(::getpid()), 0);
 }
 

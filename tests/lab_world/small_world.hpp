@@ -3,17 +3,18 @@
 
 #include "lab/internet/routing.hpp"
 #include "lab/run/stage.hpp"
+#include "lab/world/wire/conditions.hpp"
 
 namespace seawall::lab::world {
 
 struct SmallWorld {
   explicit SmallWorld(std::string_view text = "", scenario::Overrides overrides = {})
       : scenario(parse(text, std::move(overrides))) {
-    internet::Routing routing(layout.topology, scenario.seed);
-    for (LinkIndex link = 0; link < layout.topology.links.size(); ++link) routing.announce(link, 0, 0);
-    routing.settle_now();
-    for (NetworkIndex network = 0; network < layout.topology.networks.size(); ++network) {
-      routes.push_back(routing.route(network));
+    for (const Family family : layout.families()) {
+      internet::Routing routing(layout.topology, scenario.seed + family);
+      for (LinkIndex link = 0; link < layout.topology.links.size(); ++link) routing.announce(link, 0, 0);
+      routing.settle_now();
+      routes[family] = routing.routes();
     }
   }
 
@@ -25,7 +26,7 @@ struct SmallWorld {
   const scenario::Scenario scenario;
   const Layout layout{scenario, 1000, 1000};
   const traffic::Population population{scenario, layout.scale, run::source_networks(layout)};
-  std::vector<internet::Route> routes;
+  Routes routes;
 };
 
 }  // namespace seawall::lab::world

@@ -21,7 +21,9 @@ void Absences::observe(int machine, Instant last_heard, Instant now, world::Worl
   const Presence before = std::exchange(machines_[machine], presence);
   if (presence == before) return;
   if (presence == Presence::routes_dropped) {
-    for (const auto link : layout_.links_on(machine)) world.hear(link, std::nullopt);
+    for (const auto link : layout_.links_on(machine)) {
+      for (const auto family : layout_.families()) world.hear(family, link, std::nullopt);
+    }
   }
   if (before == Presence::present || presence == Presence::present) {
     spdlog::warn("machine {} {}", machine, before == Presence::present ? "has fallen silent" : "is back");

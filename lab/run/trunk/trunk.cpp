@@ -59,7 +59,10 @@ void Trunk::tick(world::World& world, Instant now) {
   Bytes report{static_cast<uint8_t>(Kind::report)};
   report.push_back(finished_ ? 1 : 0);
   const auto links = layout_.links_on(layout_.placement.machine);
-  for (const auto link : links) report.push_back(world.routing().announcements()[link].value_or(kWithdrawn));
+  for (const auto family : layout_.families()) {
+    for (const auto link : links)
+      report.push_back(world.routing(family).announcements()[link].value_or(kWithdrawn));
+  }
 
   for (int machine = 0; machine < std::ssize(peers_); ++machine) {
     if (machine == layout_.placement.machine) continue;
@@ -103,7 +106,7 @@ void Trunk::handle_report(int machine, ByteView report, world::World& world) {
   const auto links = layout_.links_on(machine);
   FieldReader fields(report);
   const bool finished = fields.number<uint8_t>() != 0;
-  const ByteView announced = fields.take(links.size());
+  FieldReader announced(fields.take(layout_.families().size() * links.size()));
   const auto sent = fields.number<uint64_t>();
   if (layout_.placement.machine == 0) {
     Bytes clock{static_cast<uint8_t>(Kind::clock)};
@@ -116,8 +119,11 @@ void Trunk::handle_report(int machine, ByteView report, world::World& world) {
   if (sent <= peer.newest_report) return;
   peer.newest_report = sent;
   peer.finished = finished;
-  for (size_t at = 0; at < links.size(); ++at) {
-    world.hear(links[at], announced[at] == kWithdrawn ? internet::Announcement() : announced[at]);
+  for (const auto family : layout_.families()) {
+    for (const auto link : links) {
+      const auto prepends = announced.number<uint8_t>();
+      world.hear(family, link, prepends == kWithdrawn ? internet::Announcement() : prepends);
+    }
   }
   peer.heard = now;
 }

@@ -91,9 +91,12 @@ std::string Effects::change(Incident& incident) {
   if (action == Action::partition || action == Action::degrade) {
     change_backhaul(incident);
   } else if (action == Action::shift && !incident.undone) {
-    incident.shifted = world_.routing().shift(incident.event.share, world_.connections());
+    const std::vector<double> connections = world_.connections();
+    for (const Family family : world_.layout().families())
+      incident.shifted[family] = world_.routing(family).shift(incident.event.share, connections);
   } else if (action == Action::shift) {
-    world_.routing().unshift(incident.shifted);
+    for (const Family family : world_.layout().families())
+      world_.routing(family).unshift(incident.shifted[family]);
   } else if (action == Action::demand) {
     change_demand(incident);
   } else if (action == Action::slow) {

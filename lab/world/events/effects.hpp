@@ -19,7 +19,7 @@ struct Incident {
   std::set<Victim> victims;
   std::set<Victim> others;  ///< Of a partition.
   Stations stations;        ///< Of the victims.
-  std::vector<NetworkIndex> shifted;
+  std::array<std::vector<NetworkIndex>, internet::kFamilyCount> shifted;
   bool deleted = false;  ///< Of `remove`: its gateways have had their time to drain.
   bool undone = false;
 

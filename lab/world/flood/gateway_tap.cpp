@@ -17,15 +17,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Accepts a packet whose sequence number is marked_sequence() of its source and IP id.
+/// Accepts a packet whose sequence number is marked_sequence().
+template <class IpHeader>
 constexpr auto kMarkFilter = std::to_array<sock_filter>({
-    BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(packet::Ipv4Header, id)),
+    BPF_STMT(BPF_LD | BPF_H | BPF_ABS, sizeof(IpHeader) + offsetof(packet::TcpHeader, source_port)),
     BPF_STMT(BPF_MISC | BPF_TAX, 0),
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(packet::Ipv4Header, source)),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(IpHeader, destination) - 4),  // the end of the source
     BPF_STMT(BPF_ALU | BPF_XOR | BPF_X, 0),
     BPF_STMT(BPF_ALU | BPF_MUL | BPF_K, kMarkMultiplier),
     BPF_STMT(BPF_MISC | BPF_TAX, 0),
-    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(packet::Ipv4Header) + offsetof(packet::TcpHeader, sequence)),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, sizeof(IpHeader) + offsetof(packet::TcpHeader, sequence)),
     BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1),
     BPF_STMT(BPF_RET | BPF_K, 1),
     BPF_STMT(BPF_RET | BPF_K, 0),
@@ -53,16 +54,17 @@ std::set<pid_t> family_of(pid_t process) {
   return family;
 }
 
-UniqueFd listen_for_mark(const NetworkNamespace& stack) {
+template <class IpHeader>
+UniqueFd listen_for_mark(const NetworkNamespace& stack, std::uint16_t ether_type) {
   UniqueFd socket;
   stack.visit([&] {
     socket.reset(check_errno(::socket(AF_PACKET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a packet socket"));
   });
-  auto filter = kMarkFilter;
+  auto filter = kMarkFilter<IpHeader>;
   const sock_fprog program{filter.size(), filter.data()};
   check_errno(::setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program),
               "filter a packet socket");
-  const sockaddr_ll every_device{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_IP)};
+  const sockaddr_ll every_device{.sll_family = AF_PACKET, .sll_protocol = htons(ether_type)};
   check_errno(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&every_device), sizeof every_device),
               "bind a packet socket");
   return socket;
@@ -84,7 +86,10 @@ std::uint64_t GatewayTap::poll(std::optional<pid_t> gateway) {
   std::erase_if(sockets_, [&](const auto& entry) { return !processes.contains(entry.first); });
   for (const pid_t process : processes) {
     if (sockets_.contains(process)) continue;
-    if (const auto stack = private_stack_of(process)) sockets_[process] = listen_for_mark(*stack);
+    const auto stack = private_stack_of(process);
+    if (!stack) continue;
+    sockets_.emplace(process, listen_for_mark<packet::Ipv4Header>(*stack, ETH_P_IP));
+    sockets_.emplace(process, listen_for_mark<packet::Ipv6Header>(*stack, ETH_P_IPV6));
   }
   return count;
 }

@@ -17,7 +17,7 @@ class GatewayTap {
   std::uint64_t poll(std::optional<pid_t> gateway);
 
  private:
-  std::map<pid_t, UniqueFd> sockets_;
+  std::multimap<pid_t, UniqueFd> sockets_;
 };
 
 }  // namespace seawall::lab::world

@@ -1,6 +1,6 @@
 #include "lab/world/mesh/description.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <sstream>
 
@@ -24,9 +24,19 @@ std::string member(std::string_view table, const Station& station) {
                      station.address.to_string());
 }
 
+/// An address or a prefix, and its twin if the lab has IPv6.
+std::vector<std::string> in_each_family(const Layout& layout, const auto& ipv4) {
+  std::vector<std::string> texts{ipv4.to_string()};
+  if (layout.scenario.has_ipv6()) texts.push_back(internet::twin_of(ipv4).to_string());
+  return texts;
+}
+
 std::string describe_service(const Layout& layout) {
-  std::string text = fmt::format("\n[[service]]\nname = \"payments\"\naddress = \"{}\"\nport = {}\n",
-                                 layout.service().address.to_string(), layout.service().port);
+  const std::vector<std::string> addresses = in_each_family(layout, layout.service().address);
+  std::string text =
+      fmt::format("\n[[service]]\nname = \"payments\"\naddress = {}\nport = {}\n",
+                  addresses.size() == 1 ? fmt::format("{:?}", addresses[0]) : fmt::format("{}", addresses),
+                  layout.service().port);
   if (layout.scenario.clients.tls) {
     text += fmt::format("certificate = \"{}\"\nkey = \"{}\"\n", file("service.pem"), file("service.key"));
   }
@@ -119,8 +129,8 @@ void make_certificate(const std::string& name, const std::string& subject, std::
 }  // namespace
 
 std::string describe_mesh(const Layout& layout, const std::set<StationIndex>& removed) {
-  std::string text =
-      fmt::format("name = \"harborline\"\nasn = {}\nprefixes = [\"{}\"]\n", kMeshAsn, kAnycastPrefix);
+  std::string text = fmt::format("name = \"harborline\"\nasn = {}\nprefixes = {}\n", kMeshAsn,
+                                 in_each_family(layout, Prefix::parse(kAnycastPrefix).value()));
   text += describe_service(layout);
   for (SiteIndex site = 0; site < layout.topology.sites.size(); ++site) text += describe_site(layout, site);
   for (const Station& station : layout.stations()) {
@@ -156,11 +166,11 @@ void initialise_mesh(const Layout& layout, const Path& program, const std::vecto
   const scenario::Scenario& scenario = layout.scenario;
   std::filesystem::create_directories(mesh_directory());
   make_certificate("service-ca", "Seawall lab CA", {"-addext", "keyUsage=critical,keyCertSign"});
-  make_certificate(
-      "service", std::string(kServerName),
-      {"-CA", service_ca(), "-CAkey", file("service-ca.key"), "-addext", "basicConstraints=critical,CA:FALSE",
-       "-addext",
-       fmt::format("subjectAltName=DNS:{},IP:{}", kServerName, layout.service().address.to_string())});
+  make_certificate("service", std::string(kServerName),
+                   {"-CA", service_ca(), "-CAkey", file("service-ca.key"), "-addext",
+                    "basicConstraints=critical,CA:FALSE", "-addext",
+                    fmt::format("subjectAltName=DNS:{},IP:{}", kServerName,
+                                fmt::join(in_each_family(layout, layout.service().address), ",IP:"))});
   write_file(public_links_file(), asmap::format_relationships(internet::public_links(
                                       layout.topology, scenario.internet.map_error, scenario.seed)));
   write_file(public_prefixes_file(), internet::public_prefixes(layout.topology));

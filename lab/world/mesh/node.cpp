@@ -70,11 +70,22 @@ void Node::power_on() {
     lines.push_back(fmt::format("link set {} address {:02x}", name,
                                 fmt::join(frame_header(cable, 0).destination.bytes, ":")));
     append(lines, bring_up(name, Layout::site_address(cable).to_string() + "/31"));
+    if (layout_.scenario.has_ipv6())
+      lines.push_back(fmt::format("address add {}/47 dev {} nodad",
+                                  internet::twin_of(Layout::site_address(cable)).to_string(), name));
   }
   if (!devices.empty()) {
     network.set("ipv4/tcp_timestamps", "2");  // With no random offset, they say when a BGP message was sent.
     // Whatever the kernel sends by itself then leaves as well, past the tap.
     lines.push_back("route add default via " + Layout::neighbour_address(cables().front()).to_string());
+    if (layout_.scenario.has_ipv6()) {
+      const CableIndex cable = cables().front();
+      const std::string router = internet::twin_of(Layout::neighbour_address(cable)).to_string();
+      lines.push_back(fmt::format("neighbour add {} lladdr {:02x} dev {}", router,
+                                  fmt::join(frame_header(cable, 0).source.bytes, ":"),
+                                  layout_.device_of(layout_.link_of(cable))));
+      lines.push_back("route add ::/0 via " + router);
+    }
   }
   network.configure(lines);
   for (auto device = devices.begin(); const CableIndex cable : cables()) {

@@ -24,6 +24,9 @@ constexpr uint8_t kAsPath = 2;
 constexpr uint8_t kReach = 14;
 constexpr uint8_t kUnreach = 15;
 constexpr uint8_t kExtendedCommunities = 16;
+constexpr uint16_t kIpv4Routes = 1;
+constexpr uint16_t kIpv6Routes = 2;
+constexpr uint8_t kUnicast = 1;
 constexpr uint8_t kFlowspec = 133;
 constexpr uint16_t kTrafficRate = 0x8006;
 constexpr uint8_t kExtendedLength = 0x10;
@@ -39,9 +42,12 @@ Bytes open_message(const BgpPeering& peering) {
   append_number<uint16_t>(body, peering.own_asn > 0xffff ? kTransitionAsn : peering.own_asn);
   append_number<uint16_t>(body, to_seconds(kBgpHoldTime));
   append_number<uint32_t>(body, peering.router_id.v4());
-  // One parameter with three capabilities: IPv4 unicast, IPv4 Flowspec, and our whole AS number.
-  body.insert(body.end(), {20, kCapabilities, 18, kMultiprotocol, 4, 0, 1, 0, 1, kMultiprotocol, 4, 0, 1, 0,
-                           kFlowspec, kFourByteAsn, 4});
+  // One parameter with four capabilities, of which the last is our whole AS number.
+  body.insert(body.end(), {26, kCapabilities, 24});
+  body.insert(body.end(), {kMultiprotocol, 4, 0, kIpv4Routes, 0, kUnicast});
+  body.insert(body.end(), {kMultiprotocol, 4, 0, kIpv4Routes, 0, kFlowspec});
+  body.insert(body.end(), {kMultiprotocol, 4, 0, kIpv6Routes, 0, kUnicast});
+  body.insert(body.end(), {kFourByteAsn, 4});
   append_number<uint32_t>(body, peering.own_asn);
   return body;
 }
@@ -81,10 +87,10 @@ int path_length(ByteView attributes) {
   return length;
 }
 
-/// The NLRI in kReach or kUnreach, if it is of IPv4 Flowspec.
-ByteView flow_list(ByteView attributes, uint8_t code) {
+/// The NLRI in kReach or kUnreach, if it is of that family and kind.
+ByteView routes_in(ByteView attributes, uint8_t code, uint16_t family, uint8_t kind) {
   FieldReader value(attribute(attributes, code));
-  if (value.rest().empty() || value.number<uint16_t>() != 1 || value.number<uint8_t>() != kFlowspec)
+  if (value.rest().empty() || value.number<uint16_t>() != family || value.number<uint8_t>() != kind)
     return {};
   if (code == kReach) value.take(value.number<uint8_t>() + 1);  // a next hop, and a reserved byte
   return value.rest();
@@ -163,10 +169,17 @@ void BgpSession::handle_open(ByteView body) {
 
 void BgpSession::handle_update(ByteView body) {
   FieldReader update(body);
-  if (covers_service(update.take(update.number<uint16_t>()))) prepends_.reset();
+  const ByteView ipv4_withdrawn = update.take(update.number<uint16_t>());
   const ByteView attributes = update.take(update.number<uint16_t>());
-  if (covers_service(update.rest())) prepends_ = std::max(path_length(attributes) - 1, 0);
-  handle_flows(flow_list(attributes, kUnreach), flow_list(attributes, kReach), traffic_rate(attributes));
+  const auto follow = [&](internet::Family family, ByteView withdrawn, ByteView reached) {
+    if (covers_service(withdrawn, family)) prepends_[family].reset();
+    if (covers_service(reached, family)) prepends_[family] = std::max(path_length(attributes) - 1, 0);
+  };
+  follow(internet::kIpv4, ipv4_withdrawn, update.rest());
+  follow(internet::kIpv6, routes_in(attributes, kUnreach, kIpv6Routes, kUnicast),
+         routes_in(attributes, kReach, kIpv6Routes, kUnicast));
+  handle_flows(routes_in(attributes, kUnreach, kIpv4Routes, kFlowspec),
+               routes_in(attributes, kReach, kIpv4Routes, kFlowspec), traffic_rate(attributes));
 }
 
 void BgpSession::handle_flows(ByteView withdrawn, ByteView reached, std::optional<float> rate) {
@@ -177,13 +190,15 @@ void BgpSession::handle_flows(ByteView withdrawn, ByteView reached, std::optiona
   flows_ = std::move(flows);
 }
 
-bool BgpSession::covers_service(ByteView prefixes) const {
+bool BgpSession::covers_service(ByteView prefixes, internet::Family family) const {
+  const IpAddress service =
+      family == internet::kIpv4 ? peering_.service : internet::twin_of(peering_.service);
   for (FieldReader list(prefixes); !list.rest().empty();) {
     const int length = list.number<uint8_t>();
-    if (length > 32) throw std::out_of_range("the prefix is too long");
-    std::array<uint8_t, 4> address{};
+    if (length > service.bit_count()) throw std::out_of_range("the prefix is too long");
+    Bytes address(service.bytes().size());
     std::ranges::copy(list.take((length + 7) / 8), address.begin());
-    if (Prefix(IpAddress::from_bytes(address), length).contains(peering_.service)) return true;
+    if (Prefix(IpAddress::from_bytes(address), length).contains(service)) return true;
   }
   return false;
 }
@@ -197,7 +212,7 @@ void BgpSession::send(Type type, const Bytes& body) {
 
 void BgpSession::finish(std::string reason) {
   state_ = State::over;
-  prepends_.reset();
+  prepends_ = {};
   flows_.reset();
   end_ = std::move(reason);
 }

@@ -7,6 +7,7 @@
 
 #include "base/address.hpp"
 #include "base/time.hpp"
+#include "lab/internet/twins.hpp"
 #include "lab/world/neighbours/flow_filter.hpp"
 
 namespace seawall::lab::world {
@@ -17,7 +18,7 @@ struct BgpPeering {
   std::uint32_t own_asn = 0;
   std::uint32_t site_asn = 0;
   IpAddress router_id;
-  IpAddress service;  ///< Only a route that covers this address matters.
+  IpAddress service;  ///< Only a route that covers this address or its twin matters.
 };
 
 class BgpSession {
@@ -34,7 +35,9 @@ class BgpSession {
   /// Why the session is over, once it is. Its routes went with it.
   [[nodiscard]] const std::optional<std::string>& end() const { return end_; }
   /// How often the site has prepended its AS to the service's route, or nothing while there is no route.
-  [[nodiscard]] std::optional<int> prepends() const { return prepends_; }
+  [[nodiscard]] std::optional<int> prepends(internet::Family family = internet::kIpv4) const {
+    return prepends_[family];
+  }
   /// Null before the first. Each change makes a new set.
   [[nodiscard]] const SharedFlowRoutes& flows() const { return flows_; }
 
@@ -46,7 +49,7 @@ class BgpSession {
   void handle_open(ByteView body);
   void handle_update(ByteView body);
   void handle_flows(ByteView withdrawn, ByteView reached, std::optional<float> rate);
-  [[nodiscard]] bool covers_service(ByteView prefixes) const;
+  [[nodiscard]] bool covers_service(ByteView prefixes, internet::Family family) const;
   void send(Type type, const Bytes& body = {});
   void finish(std::string reason);
   void fail(std::uint8_t code, std::uint8_t subcode, std::string reason);
@@ -57,7 +60,7 @@ class BgpSession {
   Instant last_keepalive_;
   Bytes input_;
   Bytes output_;
-  std::optional<int> prepends_;
+  std::array<std::optional<int>, internet::kFamilyCount> prepends_;
   SharedFlowRoutes flows_;
   std::optional<std::string> end_;
 };

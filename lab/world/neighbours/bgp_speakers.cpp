@@ -91,7 +91,9 @@ bool BgpSpeakers::serve(CableIndex cable, Peer& peer, bool readable) {
   }
 
   connected &= !peer.session.end();
-  hold(cable, connected ? Adjacency{true, peer.session.prepends(), peer.session.flows()} : Adjacency{});
+  hold(cable, connected ? Adjacency{true, peer.session.prepends(), peer.session.flows(),
+                                    peer.session.prepends(internet::kIpv6)}
+                        : Adjacency{});
   if (connected) return true;
   spdlog::info("BGP between {} and {} ended: {}", layout_.stations()[layout_.station_of(cable)].name,
                layout_.topology.links[layout_.link_of(cable)].name,

@@ -5,6 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "lab/internet/policy.hpp"
+#include "lab/internet/twins.hpp"
 #include "lab/world/neighbours/flow_filter.hpp"
 
 namespace seawall::lab::world {
@@ -16,7 +17,16 @@ struct Adjacency {
   bool connected = false;
   internet::Announcement announcement;
   SharedFlowRoutes flows;
+  internet::Announcement ipv6_announcement;
 
+  [[nodiscard]] internet::Announcement of(internet::Family family) const {
+    return family == internet::kIpv4 ? announcement : ipv6_announcement;
+  }
+  /// The better of the two.
+  [[nodiscard]] internet::Announcement of_either() const {
+    return announcement && ipv6_announcement ? std::min(announcement, ipv6_announcement)
+                                             : std::max(announcement, ipv6_announcement);
+  }
   bool operator==(const Adjacency&) const = default;
 };
 
@@ -24,7 +34,7 @@ struct Adjacency {
 struct Multipath {
   /// Only the shortest paths share the load. Packets that come while nobody announces go to all that have a
   /// session, or else to all.
-  explicit Multipath(std::span<const Adjacency> machines);
+  explicit Multipath(std::span<const Adjacency> machines, internet::Family family = internet::kIpv4);
 
   internet::Announcement best;
   MachineSet next_hops = 0;

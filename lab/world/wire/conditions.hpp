@@ -12,9 +12,10 @@
 
 namespace seawall::lab::world {
 
-/// One attack's packets on one link.
+/// One attack's packets of one family on one link.
 struct FloodStream {
   std::shared_ptr<const Forge> forge;
+  Family family = internet::kIpv4;
   double pps =
       0;  ///< What the link would let through. The lab makes no packet only for a full link to drop it.
   std::vector<internet::AttackSource> sources;
@@ -38,8 +39,11 @@ using Backhaul = std::vector<std::vector<BackhaulPath>>;
 
 using Flows = absl::flat_hash_set<packet::Flow>;
 
+/// By family, then by network.
+using Routes = std::array<std::vector<internet::Route>, internet::kFamilyCount>;
+
 struct Conditions {
-  std::vector<internet::Route> routes;  ///< By network.
+  Routes routes;
   std::vector<LinkCondition> links;
   std::shared_ptr<const Backhaul> backhaul;
   std::shared_ptr<const Flows> open_flows;  ///< Of clean clients, lately.

@@ -63,7 +63,7 @@ void Congestion::set_flows(LinkIndex link, SharedFlowRoutes flows, const Treated
   rates_[link].flood_mix.follow(flood);
 }
 
-std::vector<LinkCondition> Congestion::update(double now_s, const std::vector<internet::Route>& routes,
+std::vector<LinkCondition> Congestion::update(double now_s, const Routes& routes,
                                               const std::vector<Volume>& clean) {
   account(now_s - updated_s_.value_or(now_s), clean);
   updated_s_ = now_s;
@@ -109,23 +109,28 @@ void Congestion::account(double span_s, const std::vector<Volume>& clean) {
   }
 }
 
-void Congestion::route_flood(Flood& flood, double now_s, const std::vector<internet::Route>& routes,
+void Congestion::route_flood(Flood& flood, double now_s, const Routes& routes,
                              std::vector<LinkCondition>& links) {
   const scenario::Attack& attack = flood.waves.attack();
   const double at_s = now_s - flood.zero_s;
   const Volume rate =
       Volume{attack.mpps * 1e6, attack.gbps * 1e9 / 8} * (attack.intensity(at_s) / layout_.flood_scale);
   if (rate.packets <= 0) return;
-  for (const internet::AttackSource& source : flood.waves.sources_at(at_s, routes)) {
-    const LinkIndex link = routes[source.network].link;
-    if (link == internet::kNoLink || source.share <= 0) continue;
-    auto& streams = links[link].flood;
-    if (streams.empty() || streams.back().forge != flood.forge) streams.push_back({.forge = flood.forge});
-    FloodStream& stream = streams.back();
-    stream.picks.add(stream.sources.size(), source.share);
-    stream.sources.push_back(source);
-    stream.pps += rate.packets * source.share;
-    rates_[link].flood += rate * source.share;
+  const std::vector<internet::AttackSource>& sources = flood.waves.sources_at(at_s, routes[internet::kIpv4]);
+  for (const Family family : layout_.families()) {
+    const Volume of_family = rate * (family == internet::kIpv6 ? attack.ipv6_share : 1 - attack.ipv6_share);
+    for (const internet::AttackSource& source : sources) {
+      const LinkIndex link = routes[family][source.network].link;
+      if (link == internet::kNoLink || of_family.packets * source.share <= 0) continue;
+      auto& streams = links[link].flood;
+      if (streams.empty() || streams.back().forge != flood.forge || streams.back().family != family)
+        streams.push_back({.forge = flood.forge, .family = family});
+      FloodStream& stream = streams.back();
+      stream.picks.add(stream.sources.size(), source.share);
+      stream.sources.push_back(source);
+      stream.pps += of_family.packets * source.share;
+      rates_[link].flood += of_family * source.share;
+    }
   }
 }
 

@@ -46,8 +46,7 @@ class Congestion {
 
   /// `clean` is all the clean traffic that each link has been offered so far. The result holds until the next
   /// call.
-  std::vector<LinkCondition> update(double now_s, const std::vector<internet::Route>& routes,
-                                    const std::vector<Volume>& clean);
+  std::vector<LinkCondition> update(double now_s, const Routes& routes, const std::vector<Volume>& clean);
 
   [[nodiscard]] const std::vector<LinkTotals>& totals() const { return totals_; }
   /// Offered load over capacity, in bits or in packets, whichever is higher.
@@ -86,8 +85,7 @@ class Congestion {
   };
 
   void account(double span_s, const std::vector<Volume>& clean);
-  void route_flood(Flood& flood, double now_s, const std::vector<internet::Route>& routes,
-                   std::vector<LinkCondition>& links);
+  void route_flood(Flood& flood, double now_s, const Routes& routes, std::vector<LinkCondition>& links);
 
   const Layout& layout_;
   const traffic::Population& population_;

@@ -29,6 +29,34 @@ bool is_ipv4(ByteView packet) {
   return packet.size() >= sizeof(Ipv4Header) && header_of(packet).version() == 4;
 }
 
+bool is_ip(ByteView packet) {
+  return is_ipv4(packet) ||
+         (packet.size() >= sizeof(packet::Ipv6Header) && internet::family_of(packet) == internet::kIpv6);
+}
+
+/// What routers look at. They carry a packet whatever is wrong with the rest.
+struct Envelope {
+  explicit Envelope(ByteView packet) {
+    if (is_ipv4(packet)) {
+      const Ipv4Header& header = header_of(packet);
+      source = std::uint32_t{header.source};
+      destination = std::uint32_t{header.destination};
+      bytes = std::clamp<size_t>(header.total_bytes, sizeof header, packet.size());
+      may_fragment = (header.fragment & packet::kDontFragment) == 0;
+    } else {
+      const auto& header = *reinterpret_cast<const packet::Ipv6Header*>(packet.data());
+      source = header.source;
+      destination = header.destination;
+      bytes = std::min(sizeof header + header.payload_bytes, packet.size());
+    }
+  }
+
+  packet::Address source;
+  packet::Address destination;
+  size_t bytes = 0;
+  bool may_fragment = false;
+};
+
 void answer_arp(CableIndex cable, ByteView frame, Outlet& outlet) {
   Arp arp{};
   if (frame.size() < sizeof(packet::EthernetHeader) + sizeof arp) return;
@@ -56,7 +84,7 @@ packet::EthernetHeader frame_header(CableIndex cable, std::uint16_t ether_type) 
 }
 
 bool passes_upstream(const LinkCondition& link, ByteView packet, TreatmentTally& tally, Random& random) {
-  if (!link.flows) return true;
+  if (!link.flows || !is_ipv4(packet)) return true;
   const Treatment treatment = treatment_of(*link.flows, packet);
   const auto index = static_cast<size_t>(treatment);
   tally.packets[index].fetch_add(1, std::memory_order_relaxed);
@@ -81,13 +109,15 @@ Forwarder::Forwarder(const Layout& layout, const traffic::Population& population
 }
 
 void Forwarder::add_outsider(const traffic::SourceHost& host, int machine) {
-  Random random(layout_.scenario.seed ^ (std::uint64_t{host.address.v4()} << 32), "flips");
-  outsiders_.try_emplace(host.address.v4(), Outsider{static_cast<NetworkIndex>(host.network),
-                                                     clients_port(host.timestamps), machine, host.small_mtu,
-                                                     random.chance(layout_.scenario.internet.flip_share)});
+  const std::uint32_t address = internet::ipv4_of(host.address);
+  Random random(layout_.scenario.seed ^ (std::uint64_t{address} << 32), "flips");
+  outsiders_.try_emplace(
+      address, Outsider{static_cast<NetworkIndex>(host.network), clients_port(host.timestamps), machine,
+                        host.small_mtu, random.chance(layout_.scenario.internet.flip_share)});
 }
 
-std::optional<Forwarder::Outsider> Forwarder::outsider_at(std::uint32_t address) const {
+std::optional<Forwarder::Outsider> Forwarder::outsider_at(const packet::Address& either) const {
+  const std::uint32_t address = internet::ipv4_of(either);
   if (const auto found = outsiders_.find(address); found != outsiders_.end()) return found->second;
   const auto network = layout_.topology.network_of(IpAddress::from_v4(address));
   if (!network || address != layout_.visitor_address(*network)) return std::nullopt;
@@ -101,16 +131,17 @@ Duration Forwarder::delay_between(NetworkIndex network, SiteIndex site) const {
 
 void Forwarder::handle_sent(Port from, ByteView bytes, const Turn& turn) {
   if (from.kind == PortKind::link) return leave_site(from.index, bytes, turn);
-  if (!is_ipv4(bytes)) return;
-  const Ipv4Header& header = header_of(bytes);
+  if (!is_ip(bytes)) return;
+  const Envelope header(bytes);
+  const bool is_v4 = header.destination.is_v4();
   if (from.kind == PortKind::station) {
-    cross_backhaul(from.index, bytes, turn);
+    if (is_v4) cross_backhaul(from.index, bytes, turn);
   } else if (from.kind == PortKind::routers) {
-    if (const auto cable = layout_.cable_at(header.destination)) {
+    if (const auto cable = layout_.cable_at(header.destination.v4()); cable && is_v4) {
       turn.outlet.write({PortKind::link, *cable}, bytes, kEtherIpv4);
     }
   } else if (const auto sender = outsider_at(header.source);
-             sender && header.destination == kServiceAddress) {
+             sender && header.destination == (is_v4 ? kServiceAddress : internet::twin_of(kServiceAddress))) {
     enter_internet(*sender, bytes, turn);
   }
 }
@@ -118,9 +149,9 @@ void Forwarder::handle_sent(Port from, ByteView bytes, const Turn& turn) {
 void Forwarder::leave_site(CableIndex cable, ByteView frame, const Turn& turn) {
   ByteView packet = packet::ip_of_frame(frame);
   const StationIndex station = layout_.station_of(cable);
-  taps_.leaving(static_cast<int>(station), is_ipv4(packet) ? packet : frame);
-  if (!is_ipv4(packet)) return answer_arp(cable, frame, turn.outlet);
-  const Ipv4Header& header = header_of(packet);
+  taps_.leaving(static_cast<int>(station), is_ip(packet) ? packet : frame);
+  if (!is_ip(packet)) return answer_arp(cable, frame, turn.outlet);
+  const Envelope header(packet);
 
   if (header.destination == Layout::neighbour_address(cable).v4()) {
     const auto tcp = packet::parse_tcp(packet);
@@ -130,15 +161,17 @@ void Forwarder::leave_site(CableIndex cable, ByteView frame, const Turn& turn) {
     }
     turn.outlet.write(kRoutersPort, packet, kEtherIpv4);
   } else if (const auto to = outsider_at(header.destination)) {
-    packet = packet.first(std::clamp<size_t>(header.total_bytes, sizeof header, packet.size()));
+    packet = packet.first(header.bytes);
     turn.outlet.send(to->machine, to->port, packet, delay_between(to->network, layout_.site_of(station)));
   }
 }
 
 void Forwarder::enter_internet(const Outsider& from, ByteView packet, const Turn& turn) const {
-  const internet::Route route = turn.conditions.routes[from.network];
-  // Linux numbers a connection's packets in turn, so odd and even ones alternate.
-  const LinkIndex link = from.flips && header_of(packet).id % 2 == 1 ? route.alternate : route.link;
+  const internet::Route route = turn.conditions.routes[internet::family_of(packet)][from.network];
+  // Linux numbers a connection's packets in turn, so odd and even ones alternate. IPv6 has no such number.
+  const bool flips =
+      from.flips && (is_ipv4(packet) ? header_of(packet).id % 2 == 1 : turn.random.chance(0.5));
+  const LinkIndex link = flips ? route.alternate : route.link;
   if (link == internet::kNoLink) return taps_.client(history::kNoSite, Fate::no_route, packet);
   const SiteIndex site = layout_.topology.links[link].site;
   turn.outlet.send(layout_.holder_of(site), {PortKind::link, layout_.first_cable(link)}, packet,
@@ -154,7 +187,7 @@ void Forwarder::cross_backhaul(StationIndex from, ByteView packet, const Turn& t
 }
 
 void Forwarder::handle_arrival(Port at, ByteView packet, const Turn& turn) {
-  if (!is_ipv4(packet)) return;
+  if (!is_ip(packet)) return;
   if (at.kind == PortKind::link) {
     reach_link(layout_.link_of(at.index), packet, turn);
   } else if (at.kind == PortKind::station) {
@@ -175,14 +208,15 @@ bool Forwarder::gets_through(LinkIndex link, ByteView packet, const Turn& turn) 
 
 CableIndex Forwarder::next_hop(LinkIndex link, ByteView packet) const {
   return layout_.first_cable(link) +
-         pick_next_hop(tallies_[link].next_hops.load(std::memory_order_relaxed), packet);
+         pick_next_hop(tallies_[link].next_hops[internet::family_of(packet)].load(std::memory_order_relaxed),
+                       packet);
 }
 
 void Forwarder::reach_link(LinkIndex link, ByteView packet, const Turn& turn) {
   const CableIndex cable = next_hop(link, packet);
   const bool passes = gets_through(link, packet, turn);
   taps_.client(static_cast<int>(layout_.station_of(cable)), passes ? Fate::delivered : Fate::lost, packet);
-  if (passes) turn.outlet.write({PortKind::link, cable}, packet, kEtherIpv4);
+  if (passes) turn.outlet.write({PortKind::link, cable}, packet, ether_type_of(packet));
 }
 
 void Forwarder::reach_station(StationIndex station, ByteView packet, const Turn& turn) {
@@ -199,17 +233,18 @@ void Forwarder::reach_station(StationIndex station, ByteView packet, const Turn&
 }
 
 void Forwarder::reach_client(Port port, ByteView packet, const Turn& turn) const {
-  const Ipv4Header& header = header_of(packet);
-  if (packet.size() > kSmallMtu && (header.fragment & packet::kDontFragment) != 0) {
+  const Envelope header(packet);
+  if (packet.size() > kSmallMtu && !header.may_fragment) {
     if (auto to = outsider_at(header.destination); to && to->small_mtu) {
       // The error goes to the anycast address, so perhaps to another site than the packet came from.
-      const packet::Ip ip{.source = layout_.router_address(to->network),
-                          .destination = uint32_t{header.source},
+      const std::uint32_t router = layout_.router_address(to->network);
+      const packet::Ip ip{.source = header.source.is_v4() ? router : internet::twin_of(router),
+                          .destination = header.source,
                           .id = static_cast<std::uint16_t>(turn.random())};
       return enter_internet(*to, packet::build_too_big(ip, kSmallMtu, packet), turn);
     }
   }
-  turn.outlet.write(port, packet, kEtherIpv4);
+  turn.outlet.write(port, packet, ether_type_of(packet));
 }
 
 }  // namespace seawall::lab::world

@@ -58,8 +58,13 @@ struct alignas(64) LinkTally {
   std::atomic<std::uint64_t> flood_on_open_flows;
   TreatmentTally clean_treated;
   TreatmentTally flood_treated;
-  std::atomic<MachineSet> next_hops = 1;  ///< What the neighbour's router now sends to.
+  /// What the neighbour's router now sends to, by family.
+  std::array<std::atomic<MachineSet>, internet::kFamilyCount> next_hops{1, 1};
 };
+
+inline std::uint16_t ether_type_of(ByteView ip_packet) {
+  return internet::family_of(ip_packet) == internet::kIpv6 ? packet::kEtherIpv6 : packet::kEtherIpv4;
+}
 
 /// The header of a frame from a neighbour to a site's machine.
 packet::EthernetHeader frame_header(CableIndex cable, std::uint16_t ether_type);
@@ -91,7 +96,7 @@ class Forwarder {
   };
 
   void add_outsider(const traffic::SourceHost& host, int machine);
-  [[nodiscard]] std::optional<Outsider> outsider_at(std::uint32_t address) const;
+  [[nodiscard]] std::optional<Outsider> outsider_at(const packet::Address& address) const;
   [[nodiscard]] Duration delay_between(NetworkIndex network, SiteIndex site) const;
   void leave_site(CableIndex cable, ByteView frame, const Turn& turn);
   void enter_internet(const Outsider& from, ByteView packet, const Turn& turn) const;
@@ -103,7 +108,7 @@ class Forwarder {
 
   const Layout& layout_;
   Taps taps_;
-  absl::flat_hash_map<std::uint32_t, Outsider> outsiders_;
+  absl::flat_hash_map<std::uint32_t, Outsider> outsiders_;  // and their twins
   std::vector<LinkTally> tallies_;
   std::vector<std::atomic<std::uint32_t>> bgp_sent_ms_;
 };

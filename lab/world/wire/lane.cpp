@@ -224,9 +224,10 @@ void Lane::make_flood(LinkIndex link, const Conditions& conditions, Debt& debt) 
     for (double draw = random_.uniform(0, pps); stream + 1 != condition.flood.end() && draw >= stream->pps;) {
       draw -= stream++->pps;
     }
-    const Bytes packet = stream->forge->make(stream->sources[stream->picks.draw(random_)], random_);
+    const Bytes packet =
+        stream->forge->make(stream->sources[stream->picks.draw(random_)], random_, stream->family);
     if (!passes_upstream(condition, packet, tally.flood_treated, random_)) continue;
-    flood_.add({PortKind::link, setup_.forwarder.next_hop(link, packet)}, packet, packet::kEtherIpv4);
+    flood_.add({PortKind::link, setup_.forwarder.next_hop(link, packet)}, packet, ether_type_of(packet));
     if (is_on_open_flow(packet, *conditions.open_flows)) ++tally.flood_on_open_flows;
   }
   debt.packets -= count;

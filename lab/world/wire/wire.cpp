@@ -126,7 +126,7 @@ void Wire::stop() {
 }
 
 void Wire::inject(CableIndex cable, ByteView packet) {
-  devices_.write({PortKind::link, cable}, packet, packet::kEtherIpv4);
+  devices_.write({PortKind::link, cable}, packet, ether_type_of(packet));
 }
 
 BorrowedCpu Wire::borrowed_cpu() const {
