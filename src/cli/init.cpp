@@ -43,8 +43,6 @@ void add_init_command(CLI::App& app, Context& context) {
   init->callback([&context, options] {
     const std::string text = read_file(options->description);
     const config::MeshConfig mesh = config::parse_mesh_config(text, options->description);
-    if (!std::ranges::all_of(mesh.prefixes, &IpAddress::is_v4, &Prefix::address))
-      throw InputError("prefixes must be IPv4; IPv6 services are not supported yet");
     config::check_families_share_keys(mesh);
     for (const config::Service& service : mesh.services) gateway::check_key_headers(mesh, service);
     for (const config::Origin& origin : mesh.origins) check_applications_are_private(origin);

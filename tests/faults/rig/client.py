@@ -3,12 +3,13 @@ import collections
 import http.client
 import itertools
 import json
+import os
 import select
 import socket
 import ssl
 from typing import NamedTuple
 
-from .network import SERVICE
+from .network import SERVICE, SERVICE_IPV6
 from .shell import inside, now
 
 http.client._MAXHEADERS = 1000
@@ -60,17 +61,24 @@ def request_bytes(path="/pay", key=None, body=b"amount=500", method="POST", head
 
 
 class Client:
-    """One keep-alive connection, opened again when the last has closed. Without a source, each client has a network of its own."""
+    """One keep-alive connection, opened again when the last has closed. Without a source, each client has a network of its own.
 
-    def __init__(self, source=None, port=80, tls=None, source_port=0, address=SERVICE, host="client"):
+    It uses IPv6 if its source does, with `ipv6`, or if it has no source and FAMILY is ipv6.
+    """
+
+    def __init__(self, source=None, port=80, tls=None, source_port=0, address=SERVICE, host="client", ipv6=None):
         turn = next(turns)
+        if ipv6 is None:
+            ipv6 = ":" in source if source else os.environ.get("FAMILY") == "ipv6" and (host, address) == ("client", SERVICE)
+        if ipv6:
+            source, address = source or f"3fff:{turn % 4096:x}:{turn // 4096:x}::2", SERVICE_IPV6 if address == SERVICE else address
         self.source = source or (f"100.{96 + turn // 256 % 32}.{turn % 256}.2" if host == "client" else "")
         self.target, self.tls, self.source_port, self.host, self.sock = (address, port), tls, source_port, host, None
 
     def connect(self, timeout=10):
         """Returns the socket, or raises OSError."""
         with inside(self.host):
-            raw = socket.socket()
+            raw = socket.socket(socket.AF_INET6 if ":" in self.target[0] else socket.AF_INET)
         raw.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         raw.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         raw.bind((self.source, self.source_port))

@@ -1,6 +1,8 @@
 """Hosts and wires. The test's own namespace is the backhaul's switch and the operator's machine, at 10.0.0.1.
 
     client (any of 100.64.0.0/10) -- router -- link N: rN 198.18.N.1 | upN 198.18.N.2 -- site -- backhaul 10.0.0.0/24
+
+With IPv6, clients also have all of 3fff::/20, and each link's one session carries both families.
 """
 import re
 import socket
@@ -12,6 +14,7 @@ from pathlib import Path
 from .shell import background, inside, require, run, sh, spawn, until
 
 SERVICE = "203.0.113.1"
+SERVICE_IPV6 = "2001:db8:5ea::1"
 PLAIN_WIRE = "tx off tso off gso off rxvlan off txvlan off"
 
 
@@ -60,7 +63,7 @@ def mac(end, n):
 class Router:
     """The outside: one BIRD with a session on every link, and the clients behind it."""
 
-    def __init__(self):
+    def __init__(self, ipv6=False):
         sh("ip link add hub address 02:00:00:00:00:01 type bridge; ip address add 10.0.0.1/24 dev hub; ip link set hub up")
         add_host("router")
         add_host("client")
@@ -70,7 +73,13 @@ class Router:
         sh(f"""ip address add 198.51.100.7/24 dev eth0; ip link set eth0 up; ethtool -K eth0 {PLAIN_WIRE}
                ip route add default via 198.51.100.1; ip route add local 100.64.0.0/10 dev lo""", "client")
         self.config = "router id 198.18.0.1; protocol device {} protocol bfd {} protocol kernel { ipv4 { export all; }; }\n"
-        self.syns_sent = 0
+        self.syns_sent, self.ipv6 = 0, ipv6
+        if ipv6:
+            sh("""sysctl -qw net.ipv6.conf.all.forwarding=1; ip address add 2001:db8:c11::1/64 dev inside
+                  ip route add 3fff::/20 via 2001:db8:c11::7""", "router")
+            sh("""sysctl -qw net.ipv6.ip_nonlocal_bind=1; ip address add 2001:db8:c11::7/64 dev eth0
+                  ip route add default via 2001:db8:c11::1; ip route add local 3fff::/20 dev lo""", "client")
+            self.config += "protocol kernel { ipv6 { export all; }; }\n"
 
     def add_link(self, site, settings):
         """Before start(). The link need not be in mesh.toml yet."""
@@ -81,10 +90,12 @@ class Router:
                    ip link set {device} up; ethtool -K {device} {PLAIN_WIRE}""", host)
         # A veth takes what XDP sends back only with GRO on, and the clients' wire takes no merged packets.
         sh(f"ethtool -K r{n} gro on; ip link set r{n} gro_max_size 1500 gro_ipv4_max_size 1500 2>/dev/null || true", "router")
+        channels = "".join(f"{family} {{ import filter {{ bgp_local_pref = {settings.get('prefer', 100)}; accept; }}; export none; }};"
+                           for family in ["ipv4"] + ["ipv6"] * self.ipv6)
         self.config += f"""protocol bgp l{n} {{
             local {settings['address']} as {settings['asn']}; neighbor {settings['local_address']} as 64512; {settings.get('router', '')}
             connect delay time 1; connect retry time 1; error wait time 1, 2;
-            ipv4 {{ import filter {{ bgp_local_pref = {settings.get('prefer', 100)}; accept; }}; export none; }}; }}\n"""
+            {channels} }}\n"""
 
     def start(self):
         Path("router.conf").write_text(self.config)
@@ -93,14 +104,16 @@ class Router:
     def birdc(self, words):
         return run(f"birdc -s /run/router.ctl {words}").text
 
-    def routes(self):
-        """The links that carry the mesh's route, each with its number of prepends."""
-        found = re.findall(r"\[l(\d+) .*?BGP.as_path: ([\d ]*)", self.birdc("show route all"), re.S)
+    def routes(self, table="master4"):
+        """The links that carry the mesh's route, each with its number of prepends. IPv6 is in master6."""
+        found = re.findall(r"\[l(\d+) .*?BGP.as_path: ([\d ]*)", self.birdc(f"show route all table {table}"), re.S)
         return {int(n): len(path.split()) - 1 for n, path in found}
 
     def force_route(self, n):
         """Clients use link N whatever is announced, as networks do that have not heard yet."""
         sh(f"ip route replace {SERVICE}/32 via 198.18.{n}.2", "router")
+        if self.ipv6:
+            sh(f"ip route replace {SERVICE_IPV6}/128 via 2001:db8:{n}::2", "router")
 
     def answers_syn(self, n, source, port=80, patience=0.3):
         """Whether the site on link N answers a SYN from that address."""
