@@ -1,5 +1,6 @@
 #include "proxy/http/grpc.hpp"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 
 namespace seawall::proxy {
@@ -15,6 +16,7 @@ enum class Code : std::uint8_t {
   aborted = 10,
   unimplemented = 12,
   unavailable = 14,
+  unauthenticated = 16,
 };
 
 Code code_for(Refusal refusal, const Head& head) {
@@ -50,6 +52,19 @@ bool is_grpc(const Head& head) {
   const std::string* type = head.find("Content-Type");
   return type != nullptr && starts_ignoring_case(*type, kType) &&
          (type->size() == kType.size() || (*type)[kType.size()] == '+' || (*type)[kType.size()] == ';');
+}
+
+int equivalent_status(const Head& response) {
+  const std::string* text = is_grpc(response) ? response.find("grpc-status") : nullptr;
+  int code = 0;
+  if (text == nullptr || !absl::SimpleAtoi(*text, &code)) return response.status;
+  for (const auto& [failure, status] : {std::pair(Code::unauthenticated, 401),
+                                        {Code::permission_denied, 403},
+                                        {Code::resource_exhausted, 429},
+                                        {Code::unavailable, 503}}) {
+    if (code == static_cast<int>(failure)) return status;
+  }
+  return response.status;
 }
 
 void make_grpc_refusal(Head& head, Refusal refusal) {

@@ -10,6 +10,7 @@
 #include "config/gateway_settings.hpp"
 #include "ledger/key_account.hpp"
 #include "ledger/request.hpp"
+#include "proxy/http/grpc.hpp"
 #include "proxy/keys/credentials.hpp"
 #include "proxy/keys/digests.hpp"
 #include "proxy/keys/redirect.hpp"
@@ -44,8 +45,8 @@ constexpr auto kVaryingFields = names(
     // Retry counts
     "X-Attempt", "Retry-Count", "X-Retry-Count", "Retry-Attempt", "X-Retry-Attempt",
     "X-Stainless-Retry-Count", "amz-sdk-request", "X-Envoy-Attempt-Count",
-    // gRPC's deadline, retry count and tracing
-    "grpc-timeout", "grpc-previous-rpc-attempts", "grpc-trace-bin", "grpc-tags-bin");
+    // gRPC's retry count and tracing
+    "grpc-previous-rpc-attempts", "grpc-trace-bin", "grpc-tags-bin");
 constexpr auto kVaryingPrefixes = names("X-B3-", "X-Datadog-");
 /// Each doubles the digests of a request that has it.
 constexpr size_t kMostNewlyVarying = 4;
@@ -247,8 +248,9 @@ bool KeyPolicy::may_vary(const Field& field, Names unlisted) const {
 }
 
 bool KeyPolicy::declines(const Head& answer) const {
-  return says_not_run(answer) || std::ranges::count(declining_, answer.status) > 0 ||
-         (std::ranges::count(declining_with_retry_after_, answer.status) > 0 &&
+  const int status = equivalent_status(answer);
+  return says_not_run(answer) || std::ranges::count(declining_, status) > 0 ||
+         (std::ranges::count(declining_with_retry_after_, status) > 0 &&
           answer.find("Retry-After") != nullptr);
 }
 

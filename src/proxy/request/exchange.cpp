@@ -151,9 +151,12 @@ Task<std::optional<Trouble>> Exchange::read_request() {
     request_.head().fields.push_back({std::string(kRequestIdField), std::string(reply_.request_id.text())});
   }
   if (const auto trouble = check_host()) co_return trouble;
-  // A key stands for the whole request, so a call that has one is not sent in parts.
-  co_return co_await request_.read_start_of_body(service_->application_http2 && is_grpc(request_.head()) &&
-                                                 !service_->keys.has_key(request_.head()));
+  const bool is_call = service_->application_http2 && is_grpc(request_.head());
+  // A key stands for the whole request, so such a call is not sent in parts. And its retry needs the outcome,
+  // where a server that knew the deadline would store DEADLINE_EXCEEDED while its handler ran on.
+  const bool is_keyed_call = is_call && service_->keys.has_key(request_.head());
+  if (is_keyed_call) request_.head().remove("grpc-timeout");
+  co_return co_await request_.read_start_of_body(is_call && !is_keyed_call);
 }
 
 Task<> Exchange::await_turn() {

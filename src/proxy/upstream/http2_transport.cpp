@@ -184,14 +184,15 @@ size_t Http2Transport::take(std::string_view bytes) {
   if (stream_.request.done()) stream_ = Http2Stream();
   Parser& request = stream_.request;
   request.body().erase(0, std::exchange(stream_.framed_bytes, 0));
-  const size_t taken = request.feed(bytes);
+  const std::string_view text = stream_.unparsed.empty() ? bytes : stream_.unparsed.append(bytes);
+  stream_.unparsed = std::string(text.substr(request.feed(text)));
   if (request.failed() || request.state() == Parser::State::in_head) return 0;
   if (stream_.id == 0) {
     submit_request();
   } else {
     nghttp2_session_resume_data(session_.get(), stream_.id);
   }
-  return taken;
+  return bytes.size();
 }
 
 void Http2Transport::submit_request() {

@@ -45,6 +45,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
   struct Http2Stream {
     std::int32_t id = 0;
     Parser request = Parser::for_request(Parser::From::gateway);
+    std::string unparsed;     // the end of a chunk, which the parser takes only with the next
     size_t framed_bytes = 0;  // of request.body()
     Http2Answer answer;
     size_t owed_window = 0;  // for DATA that is still in text_
