@@ -102,6 +102,21 @@ TEST_P(Ipv6, EachRefusalHasItsVerdict) {
   EXPECT_EQ(rig.verdict(cut), Verdict::malformed);
 }
 
+TEST_P(Ipv6, AProviderMayHaveThousandsOfRules) {
+  Random random(1);
+  std::vector<Address> banned(1900);
+  std::vector<rules::Change> changes;
+  for (Address& address : banned) {
+    address = {kClient6.high ^ random() >> 32, random()};
+    changes.push_back(
+        {{{Prefix(ip_address_of(address), std::array{47, 48, 56, 64, 128}[changes.size() % 5])}}});
+  }
+  rig.apply(changes);
+  for (const Address& address : banned)
+    ASSERT_EQ(rig.verdict(syn({address, kService6, 1, 443})), Verdict::rule_drop);
+  EXPECT_EQ(rig.verdict(syn(kFlow6)), Verdict::syn_answered);
+}
+
 TEST(Ipv6Tables, WithoutThemNothingIsServedSinceNoRuleWouldApply) {
   NativeFilter filter({.flows = 1, .rules = {16, 16}});
   filter.tables().configure(mesh(), mesh().sites[0].machines[0], kMaxPacketBytes);

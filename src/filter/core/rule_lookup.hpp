@@ -146,8 +146,9 @@ class SideLayout {
     return {start_ + geometry_.prefixes.first, geometry_.prefixes.count >> word_.shrink()};
   }
   [[nodiscard]] uint32_t lengths_line() const { return start_ + geometry_.ipv6_lengths.first; }
-  [[nodiscard]] Region sieve() const {
-    return {start_ + geometry_.sieve.first, ((geometry_.sieve.count - 1) >> word_.fine_shrink()) + 1};
+  [[nodiscard]] Region sieve(uint32_t half) const {
+    const uint32_t lines = geometry_.sieve.count / 2;
+    return {start_ + geometry_.sieve.first + half * lines, ((lines - 1) >> word_.fine_shrink()) + 1};
   }
   [[nodiscard]] Region names() const { return {start_ + geometry_.names.first, geometry_.names.count}; }
   [[nodiscard]] uint32_t detail_line(uint32_t number) const {

@@ -49,7 +49,7 @@ Geometry plan_geometry(const TableSizes& sizes) {
   geometry.details = take(sizes.rules.detailed_rules / kDetailsPerLine + 1);
   if (sizes.ipv6) {
     geometry.ipv6_lengths = take(1);
-    geometry.sieve = take(geometry.fine_summary.count);
+    geometry.sieve = take(2 * geometry.fine_summary.count);
     geometry.names = take(sizes.rules.rules / 2 + 64);
   }
   const uint32_t side_lines = std::exchange(next, 0);

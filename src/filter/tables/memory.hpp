@@ -84,19 +84,14 @@ class Memory {
                                                     const Facts& facts) const {
     return filter::search_rules(*this, word, source, sizes, facts);
   }
-  [[nodiscard]] Decider search_rules(RulesWord word, const Address& source, uint32_t lengths,
-                                     const Facts& facts) const {
-    return filter::search_rules(*this, word, source, lengths, facts);
+  [[nodiscard, gnu::noinline]] Decider search_latest(const Address& source, const Facts& facts) const {
+    return filter::search_latest(*this, source, facts);
   }
-  [[nodiscard]] uint32_t next_tier(RulesWord word, const Address& source, uint32_t end) const {
-    return filter::next_tier(*this, word, source, end);
+  [[nodiscard]] Decider search_rules(RulesWord word, const Address& source, const Facts& facts) const {
+    return filter::search_rules(*this, word, source, facts);
   }
-  [[nodiscard]] Decider consult_tier(RulesWord word, const Address& source, uint32_t lengths,
-                                     const Facts& facts) const {
-    return filter::consult_tier(*this, word, source, lengths, facts);
-  }
-  [[nodiscard]] uint64_t find_name(RulesWord word, const Ipv6Prefix& prefix) const {
-    return filter::find_name(*this, word, prefix);
+  [[nodiscard]] uint64_t find_name(RulesWord word, const Name& name) const {
+    return filter::find_name(*this, word, name);
   }
   template <class AnyAddress>
   [[nodiscard]] bool is_regular(const AnyAddress& client) const {

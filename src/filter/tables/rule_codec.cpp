@@ -1,5 +1,7 @@
 #include "filter/tables/rule_codec.hpp"
 
+#include "packet/packet.hpp"
+
 namespace seawall::filter {
 namespace {
 
@@ -16,6 +18,20 @@ uint8_t traits_needed_by(const rules::Conditions& wanted) {
 }
 
 }  // namespace
+
+Name name_of(const Prefix& prefix) {
+  Address bits = packet::address_of(prefix.address());
+  if (prefix.length() == 128) return {bits, Name::host};
+  (prefix.length() < 64 ? bits.high : bits.low) |= uint64_t{1} << (63 - prefix.length() % 64);
+  return {bits, Name::network};
+}
+
+// Not by ip_address_of(), since a rule on mapped IPv4 addresses is still an IPv6 one.
+Prefix prefix_of(const Name& name) {
+  packet::Be128 bits{};
+  bits = name.bits;
+  return {IpAddress::from_bytes({reinterpret_cast<const uint8_t*>(&bits), sizeof(bits)}), length_of(name)};
+}
 
 Detail detail_for(const rules::Rule& rule) {
   const rules::Conditions& wanted = rule.match.conditions;

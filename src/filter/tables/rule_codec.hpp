@@ -3,7 +3,7 @@
 
 #include <bit>
 
-#include "filter/core/rule_lookup.hpp"
+#include "filter/core/ipv6_rule_lookup.hpp"
 #include "rules/rule.hpp"
 
 namespace seawall::filter {
@@ -33,6 +33,15 @@ constexpr uint32_t address_of(uint64_t key) {
 
 inline Prefix prefix_of(uint64_t key) {
   return {IpAddress::from_v4(address_of(key)), 32 - host_bits_of(key)};
+}
+
+/// For an IPv6 prefix.
+Name name_of(const Prefix& prefix);
+Prefix prefix_of(const Name& name);
+
+constexpr int length_of(const Name& name) {
+  if (name.kind == Name::host) return 128;
+  return name.bits.low != 0 ? 127 - std::countr_zero(name.bits.low) : 63 - std::countr_zero(name.bits.high);
 }
 
 constexpr Ruling ruling_for(rules::Action action) {

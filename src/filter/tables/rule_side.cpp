@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "packet/packet.hpp"
 #include "rules/reference_matcher.hpp"
 
 namespace seawall::filter {
@@ -18,10 +17,6 @@ constexpr size_t kMostChanges = 1U << 17;
 
 constexpr bool is_wide(uint64_t key) {
   return is_ipv6(key) || host_bits_of(key) != 0;
-}
-
-Ipv6Prefix name_of(const Prefix& source) {
-  return {packet::address_of(source.address()), static_cast<uint32_t>(source.length())};
 }
 
 constexpr bool has_rules(uint64_t entry) {
@@ -57,12 +52,7 @@ uint64_t RuleSide::find_key(const Prefix& source) const {
 }
 
 Prefix RuleSide::source_of(uint64_t key) const {
-  if (!is_ipv6(key)) return prefix_of(key);
-  const Ipv6Prefix name = names().prefix_of(key);
-  packet::Be128 network{};
-  network = name.network;
-  return {IpAddress::from_bytes({reinterpret_cast<const uint8_t*>(&network), sizeof(network)}),
-          static_cast<int>(name.length)};
+  return is_ipv6(key) ? prefix_of(names().name_of(key)) : prefix_of(key);
 }
 
 void RuleSide::release(uint64_t key) {
@@ -113,6 +103,7 @@ bool RuleSide::write_back(const Prefixes::Place& place, uint64_t entry) {
   if (is_wide(key_in(entry))) totals_.wide_prefixes += step;
   if (is_ipv6(key_in(entry))) {
     totals_.ipv6_prefixes += step;
+    names().follow(entry);
     return true;
   }
   if (changes_ && changes_->size() == kMostChanges) changes_.reset();
@@ -264,7 +255,8 @@ void RuleSide::zero_index() {
   if (totals_.has_coarse_marks) zero({side.coarse_line(0), geometry().coarse_summary.count});
   if (!serves_ipv6(geometry())) return;
   zero({side.lengths_line(), 1});
-  zero(side.sieve());
+  zero(side.sieve(0));
+  zero(side.sieve(1));
 }
 
 void RuleSide::clear() {

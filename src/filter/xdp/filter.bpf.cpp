@@ -96,20 +96,15 @@ int transmit(xdp_md* context, uint32_t frame_bytes, uint32_t answer_bytes) {
   return trimmed == 0 ? XDP_TX : XDP_DROP;
 }
 
+/// The stages after the first. Returns the XDP action.
 template <class AnyAddress>
-Decision decide(const XdpMemory& memory, const Frame& frame, Inspection<AnyAddress>& seen) {
-  if (seen.stranger != 0 && seawall_is_awaited(memory.context, seen.ip_offset, seen.transport_offset) != 0) {
+int conclude(const XdpMemory& memory, const Frame& frame, Inspection<AnyAddress>& seen, uint32_t link) {
+  xdp_md* context = memory.context;
+  if (seen.stranger != 0 && seawall_is_awaited(context, seen.ip_offset, seen.transport_offset) != 0) {
     seen.verdict = Verdict::host;
     seen.is_awaited = true;
   }
-  return Judge(memory, frame, seen).decide();
-}
-
-/// Returns the XDP action.
-template <class AnyAddress>
-int carry_out(const XdpMemory& memory, const Frame& frame, const Inspection<AnyAddress>& seen,
-              Decision decision, uint32_t link) {
-  xdp_md* context = memory.context;
+  Decision decision = Judge(memory, frame, seen).decide();
   if ((is_forwarded(decision.verdict) || decision.is_shown) && !forward(context, seen, decision, link) &&
       !decision.is_shown) {
     decision.verdict = Verdict::daemon_busy;
@@ -129,18 +124,6 @@ int carry_out(const XdpMemory& memory, const Frame& frame, const Inspection<AnyA
   return transmit(context, seen.frame_bytes,
                   answer_syn(memory, frame, seen, decision.verdict, decision.gateway));
 }
-
-/// An IPv6 frame between its stages. They are functions of their own, since all the calls under way share 512
-/// bytes of stack.
-struct Ipv6Workspace {
-  Inspection<Address> seen;
-  Decision decision;
-
-  static Ipv6Workspace& in(Counters& counters) {
-    static_assert(sizeof(Ipv6Workspace) <= sizeof(counters.workspace));
-    return reinterpret_cast<Ipv6Workspace&>(counters.workspace);
-  }
-};
 
 }  // namespace
 }  // namespace seawall::filter
@@ -172,30 +155,6 @@ extern "C" {
   return link_by_receiver(XdpMemory::state().links, first_buffer(context));
 }
 
-[[gnu::noinline]] int seawall_inspect_ipv6(xdp_md* context, seawall::filter::Counters* counters,
-                                           uint32_t ip_offset) {
-  using namespace seawall::filter;
-  if (counters == nullptr) return 0;
-  inspect(XdpMemory{context}, first_buffer(context), ip_offset, Ipv6Workspace::in(*counters).seen);
-  return 0;
-}
-
-[[gnu::noinline]] int seawall_decide_ipv6(xdp_md* context, seawall::filter::Counters* counters) {
-  using namespace seawall::filter;
-  if (counters == nullptr) return 0;
-  Ipv6Workspace& work = Ipv6Workspace::in(*counters);
-  work.decision = decide({context, counters}, first_buffer(context), work.seen);
-  return 0;
-}
-
-[[gnu::noinline]] int seawall_carry_out_ipv6(xdp_md* context, seawall::filter::Counters* counters,
-                                             uint32_t link) {
-  using namespace seawall::filter;
-  if (counters == nullptr) return XDP_ABORTED;
-  const Ipv6Workspace& work = Ipv6Workspace::in(*counters);
-  return carry_out({context, counters}, first_buffer(context), work.seen, work.decision, link);
-}
-
 [[gnu::section("xdp.frags")]] int seawall_filter(xdp_md* context) {
   using namespace seawall;
   using namespace seawall::filter;
@@ -208,9 +167,12 @@ extern "C" {
 
   Inspection<uint32_t> seen;
   inspect(memory, frame, seen);
-  if (!seen.is_other_family) return carry_out(memory, frame, seen, decide(memory, frame, seen), link);
-  seawall_inspect_ipv6(context, memory.counters, seen.ip_offset);
-  seawall_decide_ipv6(context, memory.counters);
-  return seawall_carry_out_ipv6(context, memory.counters, link);
+  if (!seen.is_other_family) return conclude(memory, frame, seen, link);
+
+  // All the calls under way share 512 bytes of stack.
+  static_assert(sizeof(Inspection<Address>) <= sizeof(Counters::workspace));
+  auto& ipv6 = reinterpret_cast<Inspection<Address>&>(memory.counters->workspace);
+  inspect(memory, frame, seen.ip_offset, ipv6);
+  return conclude(memory, frame, ipv6, link);
 }
 }

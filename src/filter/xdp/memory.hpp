@@ -22,12 +22,10 @@ uint64_t seawall_charge_sender(uint64_t key, uint64_t interval_ns, uint64_t burs
 uint64_t seawall_refund_sender(uint64_t key, uint64_t interval_ns, uint64_t now_ns);
 uint64_t seawall_meter_syn(uint64_t network, uint64_t provider, uint64_t syn_hash, uint64_t weight,
                            uint64_t now_ns);
-uint64_t seawall_search_ipv6_rules(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t lengths,
+uint64_t seawall_search_latest(uint64_t high, uint64_t low, const seawall::filter::Facts* facts);
+uint64_t seawall_search_ipv6_rules(uint64_t rules_word, uint64_t high, uint64_t low,
                                    const seawall::filter::Facts* facts);
-uint64_t seawall_consult_tier(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t lengths,
-                              const seawall::filter::Facts* facts);
-uint64_t seawall_find_name(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t length);
-uint32_t seawall_next_tier(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t end);
+uint64_t seawall_find_name(uint64_t rules_word, uint64_t high, uint64_t low, uint64_t kind);
 uint64_t seawall_is_ipv6_regular(uint64_t high);
 }
 
@@ -76,17 +74,14 @@ struct XdpMemory {
   static Decider search_rules(RulesWord word, uint32_t source, uint64_t sizes, const Facts& facts) {
     return seawall_search_rules(word.bits, source, sizes, &facts);
   }
-  static Decider search_rules(RulesWord word, const Address& source, uint32_t lengths, const Facts& facts) {
-    return seawall_search_ipv6_rules(word.bits, source.high, source.low, lengths, &facts);
+  static Decider search_latest(const Address& source, const Facts& facts) {
+    return seawall_search_latest(source.high, source.low, &facts);
   }
-  static uint32_t next_tier(RulesWord word, const Address& source, uint32_t end) {
-    return seawall_next_tier(word.bits, source.high, source.low, end);
+  static Decider search_rules(RulesWord word, const Address& source, const Facts& facts) {
+    return seawall_search_ipv6_rules(word.bits, source.high, source.low, &facts);
   }
-  static Decider consult_tier(RulesWord word, const Address& source, uint32_t lengths, const Facts& facts) {
-    return seawall_consult_tier(word.bits, source.high, source.low, lengths, &facts);
-  }
-  static uint64_t find_name(RulesWord word, const Ipv6Prefix& prefix) {
-    return seawall_find_name(word.bits, prefix.network.high, prefix.network.low, prefix.length);
+  static uint64_t find_name(RulesWord word, const Name& name) {
+    return seawall_find_name(word.bits, name.bits.high, name.bits.low, name.kind);
   }
   static bool is_regular(uint32_t client) { return filter::is_regular(state(), client); }
   static bool is_regular(const Address& client) { return seawall_is_ipv6_regular(client.high) != 0; }
@@ -110,27 +105,22 @@ extern "C" {
   return facts == nullptr ? 0 : search_rules(XdpMemory{}, {rules_word}, source, sizes, *facts);
 }
 
+[[gnu::noinline]] uint64_t seawall_search_latest(uint64_t high, uint64_t low,
+                                                 const seawall::filter::Facts* facts) {
+  using namespace seawall::filter;
+  return facts == nullptr ? 0 : search_latest(XdpMemory{}, {high, low}, *facts);
+}
+
 [[gnu::noinline]] uint64_t seawall_search_ipv6_rules(uint64_t rules_word, uint64_t high, uint64_t low,
-                                                     uint32_t lengths, const seawall::filter::Facts* facts) {
+                                                     const seawall::filter::Facts* facts) {
   using namespace seawall::filter;
-  return facts == nullptr ? 0 : search_rules(XdpMemory{}, {rules_word}, {high, low}, lengths, *facts);
-}
-
-[[gnu::noinline]] uint64_t seawall_consult_tier(uint64_t rules_word, uint64_t high, uint64_t low,
-                                                uint32_t lengths, const seawall::filter::Facts* facts) {
-  using namespace seawall::filter;
-  return facts == nullptr ? 0 : consult_tier(XdpMemory{}, {rules_word}, {high, low}, lengths, *facts);
-}
-
-[[gnu::noinline]] uint32_t seawall_next_tier(uint64_t rules_word, uint64_t high, uint64_t low, uint32_t end) {
-  using namespace seawall::filter;
-  return next_tier(XdpMemory{}, {rules_word}, {high, low}, end);
+  return facts == nullptr ? 0 : search_rules(XdpMemory{}, {rules_word}, {high, low}, *facts);
 }
 
 [[gnu::noinline]] uint64_t seawall_find_name(uint64_t rules_word, uint64_t high, uint64_t low,
-                                             uint32_t length) {
+                                             uint64_t kind) {
   using namespace seawall::filter;
-  return find_name(XdpMemory{}, {rules_word}, {{high, low}, length});
+  return find_name(XdpMemory{}, {rules_word}, {{high, low}, kind});
 }
 
 [[gnu::noinline]] uint64_t seawall_is_ipv6_regular(uint64_t high) {
