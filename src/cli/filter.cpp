@@ -159,7 +159,8 @@ void add_top_command(CLI::App& app, Context& context) {
   add_site_option(command, options->site);
   command.add_flag("--all", options->all, "Add up every site")->excludes("site");
   command.add_option("-n,--count", options->count, "How many to show")->capture_default_str();
-  command.add_option("--length", options->length, "The prefix length to group by")->capture_default_str();
+  command.add_option("--length", options->length, "The prefix length to group by; IPv6 has twice that")
+      ->capture_default_str();
   command.add_option("--by", options->by, "Rank the whole mesh's requests by this trait")
       ->check(CLI::IsMember(rankable_traits()))
       ->excludes("site", "--length");

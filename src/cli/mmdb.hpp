@@ -8,8 +8,8 @@
 
 namespace seawall::cli {
 
-/// The IPv4 prefixes, one a line, of each name such as "RU" or "AS64500". Throws InputError if the file is
+/// The prefixes, one a line, of each name such as "RU" or "AS64500". Throws InputError if the file is
 /// damaged, or has none for one of the names.
-std::string list_from_mmdb(const Path& file, const std::vector<std::string>& names);
+std::string list_from_mmdb(const Path& file, const std::vector<std::string>& names, bool with_ipv6);
 
 }  // namespace seawall::cli

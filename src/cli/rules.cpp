@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "cli/mmdb.hpp"
+#include "identity/profile.hpp"
 #include "rules/backup.hpp"
 #include "rules/request_match.hpp"
 #include "rules/text.hpp"
@@ -166,15 +167,20 @@ std::string list_path(const WriteOptions& options) {
   return "/v1/rules/lists/" + rules::list_name(options.list);
 }
 
+bool serves_ipv6(const Context& context) {
+  return std::ranges::any_of(identity::Profile::load(context.directories.config).mesh.prefixes,
+                             [](const Prefix& prefix) { return !prefix.address().is_v4(); });
+}
+
 void sync(Context& context, const WriteOptions& options) {
   http::Query query = {{"column", options.column}};
   if (!options.words.empty()) query["rule"] = fmt::to_string(fmt::join(options.words, " "));
   if (options.selected.empty() && options.file.ends_with(".mmdb"))
     throw InputError("name what to take from an MMDB file, as in --select RU,AS64500");
-  write(
-      context, options,
-      {"PUT", list_path(options), query,
-       options.selected.empty() ? read_input(options.file) : list_from_mmdb(options.file, options.selected)});
+  write(context, options,
+        {"PUT", list_path(options), query,
+         options.selected.empty() ? read_input(options.file)
+                                  : list_from_mmdb(options.file, options.selected, serves_ipv6(context))});
 }
 
 void undo(Context& context, const WriteOptions& options) {

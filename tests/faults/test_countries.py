@@ -19,7 +19,7 @@ def mmdb(networks, ip_version):
     nodes, data = [[None, None]], b""
     for prefix, entry in networks.items():
         network, node = ipaddress.ip_network(prefix), nodes[0]
-        bits = "0" * 96 * (ip_version == 6) + f"{int(network[0]):032b}"[:network.prefixlen]
+        bits = "0" * 96 * (ip_version > network.version) + f"{int(network[0]):0{network.max_prefixlen}b}"[:network.prefixlen]
         for bit in map(int, bits[:-1]):
             if node[bit] is None:
                 node[bit] = len(nodes)
@@ -56,3 +56,20 @@ def test_a_list_follows_countries_and_autonomous_systems():
         code, text = mesh.ctl(f"rules {words}")
         assert code == 2 and cause in text, text
     assert rules() == expected
+
+
+def test_a_country_has_its_ipv6_networks_once_the_mesh_serves_ipv6():
+    mesh = Mesh(ipv6=True)
+    mesh.router.ipv6 = False
+    mesh.up()
+    antarctica = {"country": {"iso_code": "AQ"}}
+    Path("geo.mmdb").write_bytes(mmdb({"11.0.0.0/16": antarctica, "2002:b00::/32": antarctica, "3fff:a::/32": antarctica,
+                                       "3fff:b::/32": {"country": {"iso_code": "BV"}}, "3fff:ffff::/32": antarctica}, 6))
+
+    def synced():
+        mesh.must("rules sync geo geo.mmdb --select AQ drop")
+        return [entry["rule"] for entry in mesh.json("rules list")["rules"]]
+    assert synced() == ["drop 11.0.0.0/16"]
+    mesh.router.ipv6 = True
+    mesh.init()
+    assert synced() == ["drop 11.0.0.0/16", "drop 3fff:a::/32", "drop 3fff:ffff::/32"]
