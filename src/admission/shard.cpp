@@ -93,10 +93,11 @@ bool Shard::must_leave_room(SourceId source, double max_connections) const {
              kHeldForEachFree * std::max(max_connections - open, 0.0);
 }
 
-void Shard::open(std::uint64_t connection, const IpAddress& client, bool can_evict) {
-  const SourceId source = connections_[connection] = source_of(client);
+void Shard::open(std::uint64_t connection, const IpAddress& client, Instant now, bool can_evict) {
+  const SourceId source = connections_[connection] = source_for(client, now);
   counts_.add(index_, Counts::kConnections, source.value, 1);
-  summary_.opened.push_back({connection, client, can_evict});
+  summary_.opened.push_back(
+      {connection, client, can_evict, static_cast<std::uint8_t>(prefix_of(source).length())});
 }
 
 void Shard::close(std::uint64_t connection) {

@@ -20,6 +20,9 @@ class Shard {
  public:
   Shard(ShardIndex index, Counts& counts, const Histories& histories, std::uint64_t seed);
 
+  [[nodiscard]] SourceId source_for(const IpAddress& client, Instant now) const {
+    return weigher_.source_for(client, now);
+  }
   /// Whether a client that has finished TCP's handshake is worth one of TLS.
   bool admit_connection(SourceId source, bool exempt, Instant now);
   void note_handshake_lag(Duration lag) { strain_.note_handshake_lag(lag); }
@@ -27,7 +30,7 @@ class Shard {
   /// Whether sockets or flow entries are so short that this source, which holds many, gets no more.
   [[nodiscard]] bool must_leave_room(SourceId source, double max_connections) const;
   /// A shard numbers its connections upward.
-  void open(std::uint64_t connection, const IpAddress& client, bool can_evict = true);
+  void open(std::uint64_t connection, const IpAddress& client, Instant now, bool can_evict = true);
   void close(std::uint64_t connection);
 
   /// Call it once for each request, before any work is spent on it. `lag` is how long work is waiting at

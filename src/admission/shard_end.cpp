@@ -28,7 +28,7 @@ ShardEnd::ShardEnd(node::ShardNode& node, OnEviction on_eviction, std::vector<Un
 bool ShardEnd::admit_connection(const IpAddress& client, bool exempt) {
   const Instant now = Clock::now();
   shard().note_input_lag(node_.mesh().input_lag(now));
-  return has_room() && shard_.admit_connection(source_of(client), exempt, now) &&
+  return has_room() && shard_.admit_connection(source_for(client, now), exempt, now) &&
          (exempt || !must_leave_room(client));
 }
 
@@ -37,7 +37,7 @@ bool ShardEnd::has_room() const {
 }
 
 bool ShardEnd::must_leave_room(const IpAddress& client) const {
-  return shard_.must_leave_room(source_of(client), node_.config().gateway.max_connections);
+  return shard_.must_leave_room(source_for(client, Clock::now()), node_.config().gateway.max_connections);
 }
 
 void ShardEnd::spare(std::span<const std::uint64_t> connections, Instant until) {

@@ -51,6 +51,9 @@ class ShardEnd {
   /// For Request::service. Any name has one, and no reload changes it.
   size_t number_of(std::string_view service) { return counts_.number_of(service); }
 
+  [[nodiscard]] SourceId source_for(const IpAddress& client, Instant now) const {
+    return shard_.source_for(client, now);
+  }
   /// Whether a client that has finished its TCP handshake may have a socket.
   bool admit_connection(const IpAddress& client, bool exempt);
   /// Whether the gateway is below `max_connections`.
@@ -61,7 +64,7 @@ class ShardEnd {
   void note_handshake_lag(Duration lag) { shard().note_handshake_lag(lag); }
   /// Number connections upward.
   void on_opened(std::uint64_t connection, const IpAddress& client, bool can_evict = true) {
-    shard().open(connection, client, can_evict);
+    shard().open(connection, client, Clock::now(), can_evict);
   }
   void on_closed(std::uint64_t connection) { shard().close(connection); }
   void spare(std::span<const std::uint64_t> connections, Instant until);

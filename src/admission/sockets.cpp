@@ -6,10 +6,11 @@
 
 namespace seawall::admission {
 
-void Sockets::open(ConnectionId connection, const IpAddress& client, bool can_evict) {
+void Sockets::open(ConnectionId connection, const IpAddress& client, bool can_evict,
+                   std::uint8_t source_bits) {
   if (!places_.emplace(connection, open_.size()).second) return;
-  open_.emplace_back(connection, client, can_evict ? Instant() : Instant::max());
-  Holding& holding = holdings_[source_of(client)];
+  open_.emplace_back(connection, client, source_bits, can_evict ? Instant() : Instant::max());
+  Holding& holding = holdings_[open_.back().source()];
   holding.peak = std::max(holding.peak, ++holding.count);
 }
 
@@ -21,7 +22,7 @@ void Sockets::spare(ConnectionId connection, Instant until) {
 std::optional<SourceId> Sockets::unlist(ConnectionId connection) {
   const auto place = places_.extract(connection);
   if (!place) return std::nullopt;
-  const SourceId source = source_of(open_[place.mapped()].client);
+  const SourceId source = open_[place.mapped()].source();
   open_[place.mapped()] = open_.back();
   open_.pop_back();
   if (place.mapped() < open_.size()) places_[open_[place.mapped()].id] = place.mapped();
@@ -82,11 +83,11 @@ std::vector<Sockets::ConnectionId> Sockets::evict(size_t most, bool very_short, 
   const size_t start = random_.below(open_.size());
   const size_t stride = std::max<size_t>(1, open_.size() / (kSampleForEach * most + 1));
   for (size_t step = 0; step < open_.size(); step += stride) {
-    const auto& [connection, client, spared_until] = open_[(start + step) % open_.size()];
-    if (now < spared_until) continue;
-    const SourceId source = source_of(client);
+    const Open& one = open_[(start + step) % open_.size()];
+    if (now < one.spared_until) continue;
+    const SourceId source = one.source();
     const float repeats = sources.repeats(source, now);
-    sample.emplace_back(holdings_.at(source).staying() / (1 + repeats), connection, source, repeats);
+    sample.emplace_back(holdings_.at(source).staying() / (1 + repeats), one.id, source, repeats);
   }
   std::ranges::sort(sample, std::greater());
   std::vector<ConnectionId> evicted;

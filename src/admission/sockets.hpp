@@ -18,7 +18,8 @@ class Sockets {
 
   explicit Sockets(std::uint64_t seed) : random_(seed) {}
 
-  void open(ConnectionId connection, const IpAddress& client, bool can_evict = true);
+  void open(ConnectionId connection, const IpAddress& client, bool can_evict = true,
+            std::uint8_t source_bits = 64);
   void close(ConnectionId connection);
   /// It is not evicted before then.
   void spare(ConnectionId connection, Instant until);
@@ -48,7 +49,10 @@ class Sockets {
   struct Open {
     ConnectionId id = 0;
     IpAddress client;
+    std::uint8_t source_bits = 64;
     Instant spared_until;
+
+    [[nodiscard]] SourceId source() const { return source_of(client, source_bits); }
   };
 
   struct Holding {

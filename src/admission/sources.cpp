@@ -6,6 +6,8 @@ namespace seawall::admission {
 namespace {
 
 constexpr std::uint64_t kV4 = 0xffff'ffff'0000'0000;  // no unicast /64 begins so
+/// Nor with this byte. In a pool's id its length follows, and then its first 48 bits.
+constexpr std::uint64_t kPool = 0xff;
 
 /// A client that never pauses would send more if it were answered sooner. Waiting must not make it light, so
 /// beyond its history an eager request counts as so many.
@@ -53,15 +55,32 @@ Weight doublings(double excess, int first, int last) {
 
 }  // namespace
 
-SourceId source_of(const IpAddress& address) {
-  return {address.is_v4() ? kV4 | address.v4() : absl::big_endian::Load64(address.bytes().data())};
+SourceId source_of(const IpAddress& address, int ipv6_bits) {
+  if (address.is_v4()) return {kV4 | address.v4()};
+  const std::uint64_t network = absl::big_endian::Load64(address.bytes().data()) & ~0ULL << (64 - ipv6_bits);
+  return {ipv6_bits == 64 ? network : (kPool << 8 | ipv6_bits) << 48 | network >> 16};
+}
+
+bool is_pool(SourceId source) {
+  return source.value >> 56 == kPool && (source.value & kV4) != kV4;
+}
+
+Prefix prefix_of(SourceId source) {
+  const IpAddress address = address_of(source);
+  return {address,
+          is_pool(source) ? std::min<int>(source.value >> 48 & 0xff, 48) : std::min(address.bit_count(), 64)};
 }
 
 IpAddress address_of(SourceId source) {
   if ((source.value & kV4) == kV4) return IpAddress::from_v4(static_cast<std::uint32_t>(source.value));
   std::array<std::uint8_t, 16> bytes{};
-  absl::big_endian::Store64(bytes.data(), source.value);
+  absl::big_endian::Store64(bytes.data(), is_pool(source) ? source.value << 16 : source.value);
   return IpAddress::from_bytes(bytes);
+}
+
+std::string to_string(SourceId source) {
+  const Prefix prefix = prefix_of(source);
+  return prefix.address().is_v4() ? prefix.address().to_string() : prefix.to_string();
 }
 
 std::string_view name_of(Standing standing) {
@@ -232,6 +251,10 @@ bool Sources::is_crowd(SourceId id, std::uint32_t pool, Instant now) const {
   return pool > kAnyPool && pool > kAnyPool + 2 * repeats(id, now) / span_s();
 }
 
+void Sources::record_neighbour(SourceId id, Instant now) {
+  place(id.value, now).shared_until = now + kNeighboursGap;
+}
+
 void Sources::record_flooder(SourceId id, Instant now) {
   SourceEntry& entry = place(id.value, now);
   const float added = std::max(0.0F, 3 * kManyIgnored - entry.ignored);
@@ -245,7 +268,7 @@ std::vector<std::pair<SourceId, float>> Sources::regulars(double least, Instant 
   constexpr size_t kMostRegulars = 50'000;
   std::vector<std::pair<SourceId, float>> result;
   for (const auto [id, per_s] : usual_rates(least, kMostRegulars, now)) {
-    if (!read(id, now).floods) result.emplace_back(SourceId{id}, per_s);
+    if (!read(id, now).floods && !is_pool({id})) result.emplace_back(SourceId{id}, per_s);
   }
   return result;
 }

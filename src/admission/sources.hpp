@@ -8,12 +8,17 @@
 
 namespace seawall::admission {
 
-/// An IPv4 address, or an IPv6 /64.
+/// An IPv4 address, an IPv6 /64, or a pool: the strangers in a /48 or /32, as rotation.hpp describes.
 using SourceId = Tagged<struct SourceIdTag, std::uint64_t>;
 
-SourceId source_of(const IpAddress& address);
+/// `ipv6_bits` is 64, or 48 or 32 for a pool.
+SourceId source_of(const IpAddress& address, int ipv6_bits = 64);
 /// The first address of the source.
 IpAddress address_of(SourceId source);
+Prefix prefix_of(SourceId source);
+bool is_pool(SourceId source);
+/// An IPv4 address, or an IPv6 prefix.
+std::string to_string(SourceId source);
 
 /// What one source did at one shard since its last summary.
 struct Usage {
@@ -116,6 +121,10 @@ class Sources : public HistoryTable<SourceEntry> {
                                 Random* random = nullptr) const;
   [[nodiscard]] Weight weigh_for_ledger(SourceId id, const Usage& unreported, Instant now) const;
   [[nodiscard]] bool is_banned(SourceId id, Instant now) const;
+  /// Whether it has lately been served while there was room.
+  [[nodiscard]] bool has_history(SourceId id, Instant now) const {
+    return read(id.value, now).history > 0.25;
+  }
   /// How often it has lately used a connection again.
   [[nodiscard]] float repeats(SourceId id, Instant now) const { return read(id.value, now).repeats; }
 
@@ -131,12 +140,15 @@ class Sources : public HistoryTable<SourceEntry> {
   /// connection is then just another newcomer's, so for a few seconds after record_crowd() it is no regular.
   [[nodiscard]] bool is_crowd(SourceId id, std::uint32_t pool, Instant now) const;
   void record_crowd(SourceId id, Instant now) { place(id.value, now).crowd_until = now + 5s; }
+  /// A rule against it would hit others too, so for a while it gets neither a ban nor a limit.
+  void record_neighbour(SourceId id, Instant now);
   /// Another gateway has found that it ignores refusals.
   void record_flooder(SourceId id, Instant now);
   /// While flooders are attacking, a source that never pauses is taken for one without being refused first.
   void set_under_attack(bool under_attack) { header_->under_attack = under_attack; }
 
   /// The 50,000 busiest of the sources that have earned at least `least` requests a second, and do not flood.
+  /// No pool is among them.
   [[nodiscard]] std::vector<std::pair<SourceId, float>> regulars(double least, Instant now) const;
 
  private:

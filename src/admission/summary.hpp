@@ -29,6 +29,7 @@ struct Summary {
     std::uint64_t connection = 0;
     IpAddress client;
     bool can_evict = true;
+    std::uint8_t source_bits = 64;  ///< As for source_of().
   };
 
   Demand asked;                     ///< Requests, with guests and without those that went on a detour.

@@ -57,6 +57,7 @@ Supervisor::Supervisor(NodeId self, const config::MeshConfig& config, Counts& co
       last_tick_(now) {
   sources().set_seed(counts_.seed = random_());
   histories_.baseline.set_seed(counts_.seed);
+  histories_.rotations.set_seed(counts_.seed);
   reconfigure(config, now);
 }
 
@@ -86,8 +87,10 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
 
 void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instant now) {
   if (shard != kSupervisorsShard) openings_[shard] = summary.opening;
-  for (const auto& [connection, client, can_evict] : summary.opened)
-    sockets_.open(connection << kShardBits | shard, client, can_evict);
+  for (const auto& [connection, client, can_evict, source_bits] : summary.opened) {
+    sockets_.open(connection << kShardBits | shard, client, can_evict, source_bits);
+    rotations_.on_opened(client, now);
+  }
   since_tick_.asked += summary.asked;
   since_tick_.first_requests += summary.first_requests;
   since_tick_.sheds |= summary.sheds;
@@ -104,8 +107,12 @@ void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instan
       sources().record_crowd(source, now);
       gossip_.add_crowd(source);
     }
+    rotations_.on_usage(source, usage, now);
     const Sources::Finding finding = sources().record(source, counted, pool, now);
-    if (finding == Sources::Finding::ban) bans_.push_back({source});
+    if (finding == Sources::Finding::ban) {
+      bans_.push_back({source});
+      histories_.rotations.record_ban(source, now);
+    }
     if (usage.requests.refused + usage.resets + usage.blocked > 0 && limits_sources()) {
       if (const auto limit = sources().limit_for(source, pool, now)) bans_.push_back({source, limit});
     }
@@ -140,6 +147,7 @@ void Supervisor::count_time(const Load& mesh, bool sheds, Duration elapsed) {
   // Behind a closed door the demand fits, but only because the rest of it is not seen.
   const bool had_room = !sheds && !door_.closed() && mesh.demand.below() < mesh.capacity();
   sources().count_time(elapsed, had_room);
+  histories_.rotations.count_time(elapsed, had_room && !is_short_of_connections());
   // Time before the first clients would make all their traits look new.
   const bool is_asked = histories_.baseline.rates(Baseline::kAll, last_tick_).now > 1 / kRecentS;
   histories_.baseline.count_time(is_asked ? elapsed : 0s, had_room);

@@ -135,6 +135,7 @@ class Supervisor {
   Histories histories_;
   Gossip gossip_;
   TraitWatch traits_{histories_.baseline};
+  RotationWatch rotations_{histories_.rotations, histories_.sources};
   Sockets sockets_;
   Share share_;
   Door door_;

@@ -218,7 +218,7 @@ Counters SupervisorEnd::counters() const {
 http::Json SupervisorEnd::status() const {
   http::Json bots = http::Json::array();
   for (const auto& [source, per_s] : suspects_.top())
-    bots.push_back({{"source", address_of(source).to_string()}, {"per_s", per_s}});
+    bots.push_back({{"source", to_string(source)}, {"per_s", per_s}});
   http::Json status{{"share_rps", supervisor_.share().total()},
                     {"usable_rps", usable_rps()},
                     {"awaits_confirmations", awaits_confirmations()},

@@ -11,6 +11,10 @@ class Weigher {
  public:
   explicit Weigher(const Histories& histories) : histories_(histories) {}
 
+  [[nodiscard]] SourceId source_for(const IpAddress& client, Instant now) const {
+    return histories_.source_for(client, now);
+  }
+
   /// The greater of its source's weight and its traits'. It counts the request, and sets its standing.
   Weight weigh(Request& request, const Allowance& allowance, Random& random, Instant now);
   /// What has become of a request that was given this weight.

@@ -186,13 +186,15 @@ void ControllerLogic::handle_abusers(const mesh::Peer& from, ByteView payload) {
   const auto message = decode<wire::Abusers>(payload);
   if (!message || from.role != Role::gateway || !term_) return;
   for (const auto& abuser : message->abusers()) {
-    const auto address = to_address(abuser.address());
-    if (!address || abusers_.size() >= kMaxWaitingAbusers) continue;
+    const auto source = Prefix::parse(abuser.source());
+    if (!source || source->length() < (source->address().is_v4() ? 32 : 48) ||
+        abusers_.size() >= kMaxWaitingAbusers)
+      continue;
     rules::Record record;
     if (abuser.syns_per_s() > 0)
       record = rules::parse_template(
           fmt::format("limit {} flags syn,!ack", std::min(abuser.syns_per_s(), kMostSyns)));
-    record.rule.match.source = Prefix(*address, address->bit_count());
+    record.rule.match.source = *source;
     record.expires = std::clamp<rules::LogTime>(abuser.lifetime_s(), 1, kLongestBlock);
     abusers_[record.rule.match] = record;
   }

@@ -66,10 +66,10 @@ class GatewayEnd::Shell {
     });
   }
 
-  void block(const IpAddress& source, Duration lifetime, std::uint32_t syns_per_s) {
+  void block(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s) {
     if (abusers_.abusers_size() >= kMaxWaitingAbusers) return;
     auto* abuser = abusers_.add_abusers();
-    abuser->set_address(std::string(as_text(source.bytes())));
+    abuser->set_source(source.to_string());
     abuser->set_lifetime_s(std::chrono::ceil<std::chrono::seconds>(lifetime).count());
     abuser->set_syns_per_s(syns_per_s);
   }
@@ -189,7 +189,7 @@ GatewayEnd::GatewayEnd(node::Node& node, std::function<ClientSample()> sample_cl
 
 GatewayEnd::~GatewayEnd() = default;
 
-void GatewayEnd::block(const IpAddress& source, Duration lifetime, std::uint32_t syns_per_s) {
+void GatewayEnd::block(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s) {
   shell_->block(source, lifetime, syns_per_s);
 }
 

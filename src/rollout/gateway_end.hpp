@@ -41,7 +41,7 @@ class GatewayEnd {
   /// Asks for a rule in the list "abusers" that drops `source` for `lifetime`. A repeat renews it. Protected
   /// addresses are left out, and a request may be lost when the controllers change leader. With `syns_per_s`,
   /// the rule only limits its new connections.
-  void block(const IpAddress& source, Duration lifetime, std::uint32_t syns_per_s = 0);
+  void block(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s = 0);
   /// The list "protected". It is kept on disk, for a start without controllers.
   [[nodiscard]] const Partners& partners() const;
   /// Those in force. They are kept on disk too.

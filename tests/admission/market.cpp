@@ -24,7 +24,7 @@ Traits traits_of(const Call& call) {
   traits.set(Trait::agent, call.agent);
   traits.set(Trait::software,
              call.fingerprint ^ std::rotl(call.header_order, 21) ^ std::rotl(call.agent, 42));
-  traits.set(Trait::network, call.address >> 16);
+  traits.set(Trait::network, call.ipv6 ? source_of(*call.ipv6, 32).value : call.address >> 16);
   return traits;
 }
 
@@ -69,7 +69,13 @@ Call Market::shopping_at(size_t merchant) {
             .credential = pays ? 2 * merchant + 2 : 0,
             .rejected_share = pays ? kDeclined : 0};
   call.use_software(kChrome + (random.chance(0.6) ? 0 : random.chance(0.75) ? 1 : 2));
+  if (ipv6_share > 0 && random.chance(ipv6_share)) call.ipv6 = ipv6_within("3fff::/29");
   return call;
+}
+
+IpAddress Market::ipv6_within(std::string_view prefix) {
+  const Prefix network = Prefix::parse(prefix).value();
+  return address_of({source_of(network.address()).value | random() >> network.length()});
 }
 
 std::uint32_t Market::bot_address(size_t count) {
@@ -112,7 +118,8 @@ void Market::kill(size_t gateway) {
 }
 
 // Each address has its own nearest origin.
-std::optional<size_t> Market::dial(SourceId source) {
+std::optional<size_t> Market::dial(const IpAddress& client) {
+  const SourceId source = source_of(client);
   std::vector<std::vector<flows::OpenGateway>> by_distance(origins.applications.size());
   for (size_t gateway = 0; gateway < origins.gateways.size(); ++gateway) {
     const auto rank = static_cast<int>((origins.origin_of(gateway) + source.value) % by_distance.size());
@@ -120,10 +127,15 @@ std::optional<size_t> Market::dial(SourceId source) {
         {static_cast<filter::GatewaySlot>(gateway), rooms_.front()[gateway], 20ms + rank * 60ms});
   }
   const auto gateway = origins.pass(flows::share_out(by_distance), source);
-  return gateway && origins.gateways[*gateway]->shards[0].shard.admit_connection(source, false,
-                                                                                 origins.time.now())
-             ? gateway
-             : std::nullopt;
+  if (!gateway) return std::nullopt;
+  Shard& shard = origins.gateways[*gateway]->shards[0].shard;
+  const Instant now = origins.time.now();
+  if (!shard.admit_connection(shard.source_for(client, now), false, now)) return std::nullopt;
+  if (!client.is_v4()) {
+    shard.open(++last_connection_, client, now);
+    origins.time.after(2 * kHandshake, [&shard, connection = last_connection_] { shard.close(connection); });
+  }
+  return gateway;
 }
 
 void Market::send(const Call& call, Score& score, Instant due, int retries_left) {
@@ -140,12 +152,14 @@ void Market::send(const Call& call, Score& score, Instant due, int retries_left)
     score.on_time += is_answered && origins.time.now() - due <= 1s ? 1 : 0;
     score.failed += is_answered ? 0 : 1;
   };
-  const SourceId source = source_of(IpAddress::from_v4(call.address));
+  const IpAddress client = call.ipv6.value_or(IpAddress::from_v4(call.address));
   const bool is_first = !call.keeps_alive || idle_[call.address].empty();
-  const std::optional<size_t> gateway = is_first ? dial(source) : idle_[call.address].back();
+  const std::optional<size_t> gateway = is_first ? dial(client) : idle_[call.address].back();
   if (!gateway) return conclude(false);
   if (!is_first) idle_[call.address].pop_back();
   origins.time.after(is_first ? kHandshake : 0s, [=, this] {
+    const SourceId source =
+        origins.gateways[*gateway]->shards[0].shard.source_for(client, origins.time.now());
     const Request request{.source = source,
                           .route = call.route,
                           .first = is_first,

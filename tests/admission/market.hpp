@@ -18,7 +18,8 @@ struct Call {
   std::uint64_t header_order = 0;
   std::uint64_t agent = 0;
   bool keeps_alive = false;
-  double rejected_share = 0;  ///< Of such calls, by the application.
+  double rejected_share = 0;      ///< Of such calls, by the application.
+  std::optional<IpAddress> ipv6;  ///< In place of `address`, for a call that does not keep alive.
 
   void use_software(std::uint64_t software) { fingerprint = header_order = agent = software; }
 };
@@ -57,10 +58,14 @@ class Market {
   /// One of so many that are spread over the clients' own networks.
   std::uint32_t bot_address(size_t count);
 
+  /// In a random /64 of that prefix.
+  IpAddress ipv6_within(std::string_view prefix);
+
   Origins origins;
   Random& random = origins.random;
   const double caps;
   int retries = 0;        ///< Of each refused customer, a second or two later and on a new connection.
+  double ipv6_share = 0;  ///< Of shoppers. They are in the eight /32s of 3fff::/29.
   Score large_merchants;  ///< The first five.
   Score merchants;        ///< The others.
   Score shoppers;
@@ -69,13 +74,14 @@ class Market {
  private:
   void arrive(double rps, Instant end, const std::shared_ptr<std::function<void()>>& action);
   void send(const Call& call, Score& score, Instant due, int retries_left);
-  std::optional<size_t> dial(SourceId source);
+  std::optional<size_t> dial(const IpAddress& client);
 
   std::vector<double> business_up_to_;
   absl::flat_hash_map<std::uint32_t, std::vector<size_t>>
       idle_;                                    ///< The gateways of each address's connections.
   std::deque<std::vector<flows::Room>> rooms_;  ///< Of the last few ticks. Sites know the oldest.
   Instant scored_from_;
+  std::uint64_t last_connection_ = 0;
 };
 
 }  // namespace seawall::admission

@@ -410,7 +410,7 @@ TEST(Shards, CountEachSourcesConnectionsTogether) {
   Origins origins({.shards = 8});
   auto& shards = origins.gateways[0]->shards;
   for (std::uint64_t id = 0; id < 97; ++id)
-    shards[id % 8].shard.open(id, address_of(id < 16 ? kHog : SourceId{id}));
+    shards[id % 8].shard.open(id, address_of(id < 16 ? kHog : SourceId{id}), {});
   EXPECT_TRUE(shards[0].shard.must_leave_room(kHog, 100));
   EXPECT_FALSE(shards[0].shard.must_leave_room({96}, 100));
   origins.gateways[0]->supervisor.on_shard_exit(1);

@@ -77,12 +77,12 @@ struct Gateway {
   std::vector<IpAddress> banned;
   std::vector<std::optional<bool>> admitted;
   rollout::Partners partners = only(kPartner);
-  gateway::Supervisor supervisor{
-      node,
-      shard_command,
-      {.on_room = [this](flows::Room latest) { room = std::move(latest); },
-       .on_ban = [this](const IpAddress& source, Duration, std::uint32_t) { banned.push_back(source); },
-       .partners = [this]() -> const rollout::Partners& { return partners; }}};
+  gateway::Supervisor supervisor{node,
+                                 shard_command,
+                                 {.on_room = [this](flows::Room latest) { room = std::move(latest); },
+                                  .on_ban = [this](const Prefix& source, Duration,
+                                                   std::uint32_t) { banned.push_back(source.address()); },
+                                  .partners = [this]() -> const rollout::Partners& { return partners; }}};
 };
 
 inline std::string outcome(const std::optional<proxy::Answer>& answer) {

@@ -79,6 +79,16 @@ TEST_F(Passthrough, TheProxyHeaderOfAnIpv6ClientHasTheServicesIpv6Address) {
             "\r\n\r\n\0\r\nQUIT\n\x21\x21\x00\x24"s + network + '\7' + network + "\1\xc3\x50\x01\xbbhi");
 }
 
+TEST_F(Passthrough, ABanOfAnIpv6NetworkEndsTheConnectionsWithinIt) {
+  auto [v4_client, v4_application] = connect();
+  rig.client_address = *IpAddress::parse("2001:db8:1:2::7");
+  auto [v6_client, v6_application] = connect();
+  rig.with_server([](proxy::Server& proxy) { proxy.ban(*Prefix::parse("2001:db8:1::/48")); });
+  EXPECT_EQ(v6_client.read_to_end(), Io::failed);
+  v4_client.send("kept");
+  EXPECT_EQ(read(v4_application, 4), "kept");
+}
+
 TEST_F(Passthrough, AReloadEndsOnlyTheConnectionsOfAnAddressThatIsGone) {
   proxy::wire::Setup changing = setup();
   auto [v4_client, v4_application] = connect();
@@ -160,7 +170,7 @@ TEST_F(Passthrough, WhatTheGatewayEndsIsResetAtBothEnds) {
     EXPECT_EQ(client.read_to_end(), Io::failed);
     EXPECT_EQ(application.read_to_end(), Io::failed);
   };
-  expect_resets([](proxy::Server& proxy) { proxy.ban(*IpAddress::parse(Rig::kClientAddress)); });
+  expect_resets([](proxy::Server& proxy) { proxy.ban(*Prefix::parse(Rig::kClientAddress)); });
   rig.set_up(setup(false, 1));
   expect_resets([](proxy::Server&) {});
   rig.set_up(setup());

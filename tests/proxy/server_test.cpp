@@ -148,7 +148,7 @@ TEST(Server, ABannedSourceIsReset) {
   Rig rig(plain_setup({application.endpoint()}));
   Peer client = rig.connect();
   ASSERT_EQ(status_of(client.ask(kGet)), 200);
-  rig.with_server([](Server& server) { server.ban(*IpAddress::parse(Rig::kClientAddress)); });
+  rig.with_server([](Server& server) { server.ban(*Prefix::parse(Rig::kClientAddress)); });
   EXPECT_EQ(client.read_to_end(), Io::failed);
 }
 

@@ -63,7 +63,7 @@ class OperatorTest : public testing::Test {
   }
   void report_abuser(std::string_view address, Duration lifetime) {
     post(gateway_.loop(),
-         [=, this, source = *IpAddress::parse(address)] { gateway_end_.block(source, lifetime); });
+         [=, this, source = *Prefix::parse(address)] { gateway_end_.block(source, lifetime); });
   }
   bool gateway_spares(std::string_view address) {
     std::promise<bool> answer;

@@ -382,7 +382,7 @@ admission::Request RequestAdmitter::describe(const proxy::Query& query, Instant 
   const bool is_guest = query.passage != nullptr;
   // It has waited in the tunnel's socket and for its turn.
   const Duration behind = node_.mesh().input_lag(now) + std::max(now - query.behind_since, Duration());
-  return {.source = admission::source_of(query.client),
+  return {.source = admission_.source_for(query.client, now),
           .service = admission_.number_of(query.service),
           .route = query.route,
           .kind = query.long_body  ? Kind::upload

@@ -53,8 +53,7 @@ void Shard::obey(const ipc::Message& message) {
   if (orders.has_trait_key()) admitter_.set_trait_key(ipc::from_bytes<TraitKey>(orders.trait_key()));
   if (orders.has_request_rules()) admitter_.set_rules(orders.request_rules(), message.descriptors.at(0));
   if (orders.has_partners()) partners_ = rollout::Partners::from_message(as_bytes(orders.partners())).value();
-  for (const std::string& address : orders.banned_addresses())
-    server_.ban(IpAddress::from_bytes(as_bytes(address)));
+  for (const std::string& source : orders.banned_prefixes()) server_.ban(Prefix::parse(source).value());
   if (orders.has_conditions()) server_.set_conditions(orders.conditions());
   for (const std::string& application : orders.backlogged_applications())
     server_.on_backlog(Endpoint::parse(application).value());
@@ -88,7 +87,7 @@ void Shard::count_refusal(const IpAddress& client, bool has_room) {
   if (!has_room) {
     ++report_.counts.refused_for_room;
   } else if (admission_.must_leave_room(client)) {
-    const std::uint64_t source = admission::source_of(client).value;
+    const std::uint64_t source = admission_.source_for(client, Clock::now()).value;
     crowding_.follows_another(source, Clock::now()) ? ++report_.counts.refused_for_room
                                                     : report_.crowded_out = source;
   }

@@ -57,7 +57,7 @@ class Gateway {
   Supervisor::Handlers supervisor_handlers() {
     return {.on_room = [this](flows::Room room) { tunnels_.set_room(std::move(room)); },
             .on_regulars = [this](std::span<const Prefix> regulars) { tunnels_.send_regulars(regulars); },
-            .on_ban = [this](const IpAddress& source, Duration lifetime,
+            .on_ban = [this](const Prefix& source, Duration lifetime,
                              std::uint32_t syns_per_s) { rules_.block(source, lifetime, syns_per_s); },
             .partners = [this]() -> const rollout::Partners& { return rules_.partners(); }};
   }

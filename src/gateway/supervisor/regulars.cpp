@@ -32,8 +32,7 @@ std::optional<std::vector<Prefix>> Regulars::for_sites(const std::vector<Prefix>
   std::vector<Prefix> prefixes = partners;
   for (const auto& [source, rate] : sources_.regulars(admission::Sources::kRegularRate, now)) {
     if (sources_.judge(source, {}, now).standing < admission::Standing::regular) continue;
-    const IpAddress address = admission::address_of(source);
-    prefixes.emplace_back(address, address.is_v4() ? 32 : 64);
+    prefixes.push_back(admission::prefix_of(source));
   }
   return prefixes;
 }

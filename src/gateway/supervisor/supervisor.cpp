@@ -182,17 +182,21 @@ void Supervisor::share_setup() {
 }
 
 void Supervisor::ban(const admission::Supervisor::Ban& ban) {
-  const IpAddress source = admission::address_of(ban.source);
+  const Prefix source = admission::prefix_of(ban.source);
   ++bans_;
   if (const Instant now = Clock::now(); now >= next_ban_told_) {
     next_ban_told_ = now + 1s;
     spdlog::info("{} {} for {:.0f} s: it keeps ignoring refusals ({} bans so far)",
-                 ban.limit ? "limiting" : "banning", source.to_string(), to_seconds(ban.lifetime()), bans_);
+                 ban.limit ? "limiting" : "banning", to_string(ban.source), to_seconds(ban.lifetime()),
+                 bans_);
   }
-  handlers_.on_ban(source, ban.lifetime(), ban.limit.value_or(0));
+  // An IPv6 source may hold a partner, for whom sites make no exception as they do for the list "protected".
+  const auto is_within = [&](const Prefix& partner) { return source.contains(partner); };
+  if (std::ranges::none_of(node_.config().gateway.partners, is_within))
+    handlers_.on_ban(source, ban.lifetime(), ban.limit.value_or(0));
   if (ban.limit) return;
   wire::Orders orders;
-  orders.add_banned_addresses(source.bytes().data(), source.bytes().size());
+  orders.add_banned_prefixes(source.to_string());
   broadcast(orders);
 }
 

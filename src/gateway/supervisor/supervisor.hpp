@@ -33,7 +33,7 @@ class Supervisor {
     std::function<void(flows::Room)> on_room;
     std::function<void(std::span<const Prefix>)> on_regulars = [](auto) {};
     /// As in rollout::GatewayEnd::block().
-    std::function<void(const IpAddress& source, Duration lifetime, std::uint32_t syns_per_s)> on_ban;
+    std::function<void(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s)> on_ban;
     std::function<const rollout::Partners&()> partners;
   };
 

@@ -3,10 +3,7 @@
 namespace seawall::proxy {
 
 IpAddress source_of(const IpAddress& client) {
-  if (client.is_v4()) return client;
-  std::array<std::uint8_t, 16> bytes{};
-  std::ranges::copy(client.bytes().first(8), bytes.begin());
-  return IpAddress::from_bytes(bytes);
+  return client.is_v4() ? client : Prefix(client, 48).address();
 }
 
 std::vector<Endpoint> endpoints_of(const wire::Service& service) {

@@ -56,7 +56,7 @@ std::vector<Endpoint> endpoints_of(const wire::Service& service);
 std::optional<TlsContext> client_tls(const wire::Service& service);
 std::optional<TlsContext> application_tls(const wire::Service& service);
 
-/// As admission sees it: an IPv4 address, or an IPv6 /64.
+/// What memory is shared out by: an IPv4 address, or an IPv6 /48, which anyone can have.
 IpAddress source_of(const IpAddress& client);
 
 struct Context {

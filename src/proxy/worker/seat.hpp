@@ -74,6 +74,7 @@ struct Seat {
   Instant review_at = Fiber::kNever;
   Instant spared_until;  ///< Its client may be out of hearing, so it is not closed as idle before then.
   std::uint64_t number = 0;
+  bool is_exempt = false;  ///< From a ban of the network that it is in.
   std::unique_ptr<ClientConnection> connection;
 };
 

@@ -227,6 +227,7 @@ void Server::adopt(std::uint64_t number, const std::string& service, const Endpo
   Seat& seat = *free_seats_.back();
   free_seats_.pop_back();
   seat.number = number;
+  seat.is_exempt = is_exempt;
   if (VirtualHosts::Slot& slot = services_.at(service); slot->passthrough) {
     seat.connection = std::make_unique<Passthrough>(context_, slot, client, is_exempt, std::move(transport),
                                                     seat, ended_, inherited, std::move(application));
@@ -247,8 +248,8 @@ void Server::receive(const detour::wire::Parcel& parcel) {
   request_turn();
 }
 
-void Server::ban(const IpAddress& source) {
-  if (connections() > 0) newly_banned_.insert(source);
+void Server::ban(const Prefix& source) {
+  if (connections() > 0) newly_banned_[source.length()].insert(source);
 }
 
 void Server::evict(std::uint64_t number, bool must_hurry) {
@@ -289,8 +290,11 @@ void Server::sweep(Instant now) {
   }
   for (const Seat& seat : seats_) {
     if (!seat.connection) continue;
-    if (!newly_banned_.empty() && newly_banned_.contains(seat.connection->client_address()))
-      seat.connection->ban();
+    for (const auto& [length, sources] : newly_banned_) {
+      const IpAddress& client = seat.connection->client_address();
+      if (!seat.is_exempt && length <= client.bit_count() && sources.contains({client, length}))
+        seat.connection->ban();
+    }
     if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number))
       seat.connection->evict(newly_evicted_[seat.number]);
     if (now >= seat.review_at) seat.connection->review(now);

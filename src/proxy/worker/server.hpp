@@ -55,7 +55,7 @@ class Server {
              const parked::Connection* inherited = nullptr, UniqueFd application = {});
   void receive(const detour::wire::Parcel& parcel);
   /// Drops that source's connections.
-  void ban(const IpAddress& source);
+  void ban(const Prefix& source);
   /// Closes it, as soon as that loses no request. If it must hurry, it has only seconds.
   void evict(std::uint64_t number, bool must_hurry = false);
   /// See Seat::spared_until.
@@ -113,8 +113,8 @@ class Server {
   std::vector<Seat*> free_seats_;
   std::vector<const Guest*> ended_guests_;
   absl::flat_hash_map<const Guest*, std::unique_ptr<Guest>> guests_;
-  absl::flat_hash_set<IpAddress> newly_banned_;
-  absl::flat_hash_map<std::uint64_t, bool> newly_evicted_;  // whether each must hurry
+  std::map<int, absl::flat_hash_set<Prefix>> newly_banned_;  // by length
+  absl::flat_hash_map<std::uint64_t, bool> newly_evicted_;   // whether each must hurry
   Instant next_lag_told_;
   bool is_transferring_ = false;
   bool is_holding_ = false;
