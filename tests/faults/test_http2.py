@@ -243,3 +243,28 @@ def test_grpc_calls_of_every_kind(way, channel):
     assert until(lambda: os.path.exists("cancelled"), 10)
     time.sleep(2)
     assert (call(b"slowly", metadata=late, timeout=10), rpc_runs()["late"]) == (b"paid slowly", 1)
+
+
+def test_a_restart_ends_an_open_grpc_stream_and_keeps_its_channel(channel):
+    mesh, sent = start(), queue.Queue()
+    rpc = channel()
+    echoes = rpc.stream_stream("/Payments/Echo")(iter(sent.get, None))
+    sent.put(b"a")
+    require(next(echoes) == b"a", "no echo")
+    before = connections()
+    time.sleep(5)
+    mesh.must("restart a1")
+    assert failure_of(lambda: next(echoes)).code() == grpc.StatusCode.INTERNAL
+    assert rpc.unary_unary("/Payments/Pay")(b"1", timeout=30) == b"paid 1" and connections() == before
+
+
+@pytest.mark.parametrize("kind", ["resets", "continuations", "pings", "settings", "windows"])
+def test_clean_clients_stay_on_time_beside_a_flood_of_frames(kind):
+    mesh, seconds = start(), 8
+    flooder = spawn("flood", f"{sys.executable} {CLIENTS}/flood.py {SERVICE} {kind}", "client")
+    Path("body").write_text("amount=500")
+    sh(f"h2load -c 20 -m 4 --rps 5 -n {100 * seconds} -d body --log-file clean {ORIGIN}/pay", "client")
+    require(flooder.poll() is None, "the flood ended")
+    results = [line.split()[1:] for line in Path("clean").read_text().splitlines()]
+    assert sum(status == "200" and int(microseconds) < 1e6 for status, microseconds in results) >= 99 * seconds
+    assert until(lambda: mesh.metrics("a1")['proxy_ended_connections_total{reason="flooding"}'] > 0, 30)

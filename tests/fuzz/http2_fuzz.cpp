@@ -1,7 +1,7 @@
 // Frames from a client of HTTP/2, between holds, hand-overs and a socket that takes nothing.
 //
-// A request that reaches admission must come in the order of its stream, and be one message in HTTP/1.1. And a
-// session that is rebuilt whenever it is idle must say the same as one that is kept.
+// A request that reaches admission must come in the order of its stream, and be one message in HTTP/1.1. And
+// a session that is rebuilt whenever it is idle must say the same as one that is kept.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <cstdlib>
@@ -130,7 +130,8 @@ class Judge final : public Admitter {
       return {.kind = Verdict::Kind::refuse,
               .refusal = static_cast<Refusal>(input_.ConsumeIntegralInRange<size_t>(0, kRefusalCount - 1))};
     }
-    Answer answer = make_answer(200, "text/plain", std::string(input_.ConsumeIntegralInRange(0, 150'000), 'x'));
+    Answer answer =
+        make_answer(200, "text/plain", std::string(input_.ConsumeIntegralInRange(0, 150'000), 'x'));
     if (input_.ConsumeBool()) answer.trailers.push_back({"grpc-status", "0"});
     return {.kind = Verdict::Kind::replay, .stored_answer = encode_stored(&answer, std::nullopt).value()};
   }
@@ -151,7 +152,8 @@ void check_connection(FuzzedDataProvider input) {
   Stream client(std::move(transport), nullptr);
   Fiber fiber;
   std::optional<H2Connection> connection(std::in_place, context, service, fiber, client, address, false);
-  client.input.append(greeting() + (input.ConsumeBool() ? h2_frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0) : ""));
+  client.input.append(greeting() +
+                      (input.ConsumeBool() ? h2_frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0) : ""));
   const auto is_over = [&](bool is_sweep) {
     context.wakeups.run();
     context.poller.poll({});
@@ -162,7 +164,7 @@ void check_connection(FuzzedDataProvider input) {
     if (step == 0) is_full = !is_full;
     if (step == 1) connection->set_held(input.ConsumeBool());
     if (step == 2 && input.ConsumeBool()) connection->leave(Ending::idle);
-    if (step == 3 && connection->can_park()) {
+    if (step == 3 && connection->rest() == ClientConnection::Rest::at_rest) {
       parked::Http2 state;
       connection->park(state);
       connection.emplace(context, service, fiber, client, address, false, &state);
@@ -179,7 +181,8 @@ class Responder final : public H2Session::Handler {
  public:
   explicit Responder(bool rests) : rests_(rests) { greet(*session_); }
 
-  /// What it says to those frames, without what may differ: HPACK's table size, and when the window is renewed.
+  /// What it says to those frames, without what may differ: HPACK's table size, and when the window is
+  /// renewed.
   std::vector<std::string> hear(std::string_view frames) {
     if (rests_ && open_ == 0 && last_stream_ > 0) {
       const DormantSession dormant = DormantSession::of(*session_, last_stream_);
@@ -219,7 +222,8 @@ class Responder final : public H2Session::Handler {
   ssize_t read_body(std::int32_t stream, std::span<char> into, std::uint32_t& flags) override {
     const size_t count = std::min(unsent_[stream], into.size());
     std::ranges::fill(into, 'x');
-    if ((unsent_[stream] -= count) == 0) flags |= NGHTTP2_DATA_FLAG_EOF;
+    unsent_[stream] -= count;
+    if (unsent_[stream] == 0) flags |= NGHTTP2_DATA_FLAG_EOF;
     return static_cast<ssize_t>(count);
   }
 
@@ -233,7 +237,8 @@ class Responder final : public H2Session::Handler {
 void check_rebuilding(FuzzedDataProvider input) {
   Responder kept(false);
   Responder rebuilt(true);
-  std::string frames = greeting() + h2_frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0) + h2_head(1, "GET", "/", true);
+  std::string frames =
+      greeting() + h2_frame(NGHTTP2_SETTINGS, NGHTTP2_FLAG_ACK, 0) + h2_head(1, "GET", "/", true);
   for (std::int32_t last_stream = 1; input.remaining_bytes() > 0 && !kept.is_over;) {
     expect(kept.hear(frames) == rebuilt.hear(frames) && kept.is_over == rebuilt.is_over);
     frames = next_frames(input, last_stream);

@@ -299,6 +299,54 @@ TEST_F(Http2, ADrainServesTheRequestThatCrossesItsGoaway) {
   EXPECT_EQ(client.goaways.back().error, NGHTTP2_NO_ERROR);
 }
 
+TEST_F(Http2, NoStreamRunsBeyondAGoawayThatHasYetToLeave) {
+  application.handle([](Peer& peer, const Answer& request) {
+    return peer.send(answer_text(200, std::string(request.head.target == "/big" ? 30'000'000 : 1, 'x')));
+  });
+  H2Peer client(rig.connect(), 1 << 30);
+  client.opens_windows = client.answers_pings = false;
+  client.open_window(0, 1 << 30);
+  client.send(h2_head(1, "POST", "/big", false));
+  ASSERT_TRUE(client.sync());
+  rig.with_server([](Server& server) { server.evict(1); });
+  ASSERT_TRUE(client.await([&] { return !client.unanswered_pings.empty(); }));
+  client.send(h2_data(1, "", true));
+  ASSERT_TRUE(eventually([&] { return targets().size() == 1; }) && await_sweeps(8));  // the socket is full
+  client.send(client.unanswered_pings[0]);
+  ASSERT_TRUE(await_sweeps(2));
+  client.send(get(3, "/late"));
+  ASSERT_TRUE(await_sweeps(2));
+  EXPECT_EQ(client.await_response(1).body.size(), 30'000'000);
+  EXPECT_EQ(client.goaways.back().last_stream, 1);
+  EXPECT_THAT(targets(), ElementsAre("/big"));
+}
+
+TEST_F(Http2, AReloadThatTurnsItOffSendsItsClientsAway) {
+  H2Peer client(rig.connect());
+  proxy::wire::Setup without = setup();
+  without.mutable_services(0)->set_http2(false);
+  rig.set_up(without);
+  EXPECT_FALSE(client.await([] { return false; }));
+  EXPECT_EQ(client.goaways.size(), 2);
+}
+
+TEST_F(Http2, AnEndlessStreamHoldsNoHandOverThoughItsConnectionHasSaidGoaway) {
+  application.handle([](Peer& peer, const Answer&) {
+    return peer.send(
+        "HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: "
+        "chunked\r\n\r\n1\r\n\n\r\n");
+  });
+  H2Peer client(rig.connect());
+  client.send(get(1));
+  ASSERT_TRUE(client.await([&] { return !client.responses[1].body.empty(); }));
+  rig.with_server([](Server& server) { server.evict(1); });
+  ASSERT_TRUE(client.await([&] { return client.goaways.size() == 2; }));
+  EXPECT_TRUE(eventually([&] {
+    return rig.with_server([](Server& server) { return server.is_settled([](auto) { return true; }); });
+  }));
+  EXPECT_FALSE(client.responses[1].reset);
+}
+
 TEST_F(Http2, AHoldLetsOpenStreamsFinishAndNewOnesWait) {
   const auto is_settled = [&] {
     return rig.with_server([](Server& server) { return server.is_settled([](auto) { return true; }); });

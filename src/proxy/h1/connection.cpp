@@ -119,7 +119,7 @@ ClientConnection::Rest Connection::rest() {
   if (exchange_ != nullptr) return exchange_->holds_drain() ? Rest::busy : Rest::endless;
   // One that is closing has only to deliver its last answer. The FIN counts as a byte.
   if (is_ending_) return client_.unacknowledged_bytes() > 1 ? Rest::busy : Rest::endless;
-  return http2_ && !http2_->can_park() ? Rest::busy : Rest::at_rest;
+  return http2_ ? http2_->rest() : Rest::at_rest;
 }
 
 bool Connection::park(parked::Connection& state, int& socket) {
@@ -187,6 +187,7 @@ Task<Ending> Connection::serve_http2() {
     check_credentials();
     if (cut_for_) http2_->fail(*cut_for_);
     if (banned_ || has_lapsed_) http2_->stop(banned_ ? Ending::banned : Ending::finished);
+    if (!service_->offers_http2) http2_->leave(Ending::finished);
     if (used_ && (evicted_ || context_.conditions.closing())) http2_->leave(Ending::idle);
     if (is_sweep && is_idle() && Clock::now() >= idle_deadline()) {
       const Ending ending = reason_to_leave(Clock::now()).value_or(Ending::idle);
@@ -334,7 +335,7 @@ Task<> Connection::close(Ending ending) {
   if (!is_orderly(ending)) co_return;
   const bool is_sending = !client_.is_acknowledged();
   client_.finish_sending();
-  if (ending == Ending::finished) co_await discard_input();
+  if (ending == Ending::finished || http2_) co_await discard_input();
   // What lies in the socket is still this connection's, for a drain and for the count of its source.
   if (is_sending && !co_await client_.await_delivery(kClientPatience)) client_.reset_on_close(true);
 }

@@ -133,7 +133,7 @@ void H2Channel::reset(std::uint32_t error) {
 }
 
 size_t H2Channel::held_bytes() const {
-  return kExchangeBytes + received_.view().size() + unsent_.view().size() + refused_bytes_;
+  return kExchangeBytes + field_bytes_ + received_.view().size() + unsent_.view().size() + refused_bytes_;
 }
 
 }  // namespace seawall::proxy

@@ -28,6 +28,7 @@ class H2Channel final : public Transport {
   ~H2Channel() override { drop_input(); }
 
   // For the session's handler.
+  void on_field(size_t bytes) { field_bytes_ += bytes; }
   void on_data(std::string_view bytes);
   void on_end_received();
   void on_end_sent() { has_sent_end_ = true; }
@@ -82,6 +83,7 @@ class H2Channel final : public Transport {
   std::vector<Field> trailers_;
   std::optional<std::uint64_t> length_;
   std::uint64_t received_bytes_ = 0;
+  size_t field_bytes_ = 0;
   size_t refused_bytes_ = 0;  // by the last write(), whose caller holds them
   std::uint32_t seen_progress_ = 0;
   bool has_received_end_ = false;

@@ -12,7 +12,8 @@ constexpr size_t kMostExchanges = kMostStreams + kMostStreams / 4;
 constexpr size_t kBytesPerWrite = size_t{64} << 10;
 constexpr size_t kMostWaitingBytes = size_t{1} << 20;
 constexpr Duration kLongestWaitForLull = 1s;
-constexpr Duration kLongestWaitForPing = 5s;
+/// To a PING or to the greeting.
+constexpr Duration kLongestWaitForAnswer = 5s;
 constexpr std::uint64_t kLeavePing = ~std::uint64_t{0};
 
 // In the budget's frames.
@@ -77,9 +78,12 @@ void H2Connection::park(parked::Http2& state) {
   state.set_is_leaving(stage_ != Stage::serving);
 }
 
-bool H2Connection::can_park() const {
-  return stage_ <= Stage::announced && (is_greeted_ || !link_.session) &&
-         std::ranges::all_of(streams_, &H2Stream::is_endless);
+ClientConnection::Rest H2Connection::rest() const {
+  using enum ClientConnection::Rest;
+  if (!std::ranges::all_of(streams_, &H2Stream::is_endless)) return busy;
+  if (stage_ >= Stage::closed) return streams_.empty() ? busy : endless;
+  if (is_greeted_ || !link_.session) return at_rest;
+  return Clock::now() - stage_since_ < kLongestWaitForAnswer ? busy : endless;
 }
 
 bool H2Connection::holds_drain() const {
@@ -166,6 +170,7 @@ size_t H2Connection::feed(std::string_view input) {
     if (is_held_ && !rest.empty()) held_since_ = std::min(held_since_, Clock::now());
     if (is_held_ || rest.size() < NGHTTP2_CLIENT_MAGIC_LEN) return 0;
     has_preface_ = true;
+    enter(Stage::serving);
     if (!session().receive(rest.substr(0, NGHTTP2_CLIENT_MAGIC_LEN))) fail(Ending::broken);
     rest.remove_prefix(NGHTTP2_CLIENT_MAGIC_LEN);
   }
@@ -204,7 +209,8 @@ void H2Connection::settle_budget() {
 
 void H2Connection::on_begin_fields(std::int32_t id) {
   if (id <= last_stream_) return;
-  if (streams_.size() >= kMostExchanges) {
+  // nghttp2 accepts streams until the GOAWAY that excludes them has left.
+  if (streams_.size() >= kMostExchanges || stage_ >= Stage::closed) {
     link_.budget.spend(kCostOfWastedStream);
     nghttp2_submit_rst_stream(link_.session->get(), NGHTTP2_FLAG_NONE, id, NGHTTP2_REFUSED_STREAM);
     return;
@@ -355,7 +361,7 @@ void H2Connection::go_on_leaving() {
   const Duration waited = Clock::now() - stage_since_;
   if (is_held_) return;
   if (stage_ == Stage::announced) {
-    if (has_answered_leave_ || waited >= kLongestWaitForPing) close(NGHTTP2_NO_ERROR);
+    if (has_answered_leave_ || waited >= kLongestWaitForAnswer) close(NGHTTP2_NO_ERROR);
   } else if (streams_.empty() || order_.past.is_broken || waited >= kLongestWaitForLull) {
     enter(Stage::announced);
     nghttp2_submit_shutdown_notice(session().get());
@@ -377,9 +383,10 @@ void H2Connection::close(std::uint32_t error) {
 void H2Connection::stop(Ending ending) {
   if (stage_ >= Stage::stopped) return;
   if (!has_preface_) return fail(ending);
-  close(ending == Ending::flooding ? NGHTTP2_ENHANCE_YOUR_CALM : NGHTTP2_NO_ERROR);
+  const bool floods = ending == Ending::flooding;
+  if (stage_ < Stage::closed) close(floods ? NGHTTP2_ENHANCE_YOUR_CALM : NGHTTP2_NO_ERROR);
   ending_ = ending;
-  enter(Stage::stopped);
+  if (floods) enter(Stage::stopped);
   for (const auto& stream : streams_) {
     if (!stream->has_started() || !stream->channel().has_received_end())
       stream->reset(stream->has_started() ? NGHTTP2_CANCEL : NGHTTP2_REFUSED_STREAM);

@@ -7,6 +7,7 @@
 #include "proxy/h2/frames.hpp"
 #include "proxy/h2/stream.hpp"
 #include "proxy/http/parser.hpp"
+#include "proxy/worker/seat.hpp"
 
 namespace seawall::proxy {
 
@@ -29,7 +30,7 @@ class H2Connection final : H2Session::Handler {
 
   /// Tells the client to open no more streams, and serves those that are on their way.
   void leave(Ending ending);
-  /// Takes no further request, and resets those that have not arrived whole.
+  /// Takes no further request, and resets those that have not arrived whole. A flooder is no longer read.
   void stop(Ending ending);
   /// Sends nothing more. Applications that have its requests are heard out.
   void fail(Ending ending);
@@ -39,7 +40,7 @@ class H2Connection final : H2Session::Handler {
   [[nodiscard]] bool holds_drain() const;
   /// While it is held, new streams wait unread, and the others go on.
   void set_held(bool is_held) { is_held_ = is_held; }
-  [[nodiscard]] bool can_park() const;
+  [[nodiscard]] ClientConnection::Rest rest() const;
   /// Resets the endless streams. It must never run again.
   void park(parked::Http2& state);
 

@@ -32,6 +32,7 @@ bool H2Request::add_field(std::string_view name, std::string_view value) {
     fault_ = Refusal::head_too_large;
     return false;
   }
+  channel_.on_field(sizeof(Field) + name.size() + value.size());
   value = trimmed(value);
   const auto earlier = [&] { return std::ranges::find(fields, name, &Field::name); };
   if (has_head_) {

@@ -74,6 +74,10 @@ const nghttp2_option* options() {
     nghttp2_option_set_no_closed_streams(made, 1);
     nghttp2_option_set_max_deflate_dynamic_table_size(made, 0);
     nghttp2_option_set_max_send_header_block_length(made, 4 * kMaxHeadBytes);
+    // Past this limit nghttp2 would queue a GOAWAY, and go on accepting the streams that it calls
+    // unprocessed. FrameBudget limits resets instead.
+    constexpr std::uint64_t kNoLimit = std::numeric_limits<std::uint32_t>::max();
+    nghttp2_option_set_stream_reset_rate_limit(made, kNoLimit, kNoLimit);
     // HTTP/1.1 trims such values, and so do the handlers.
     nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(made, 1);
     return made;
