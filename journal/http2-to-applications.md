@@ -47,3 +47,15 @@ On a running mesh, on three shared cores, one run each.
 | The fullest second through freezes, loss, a partition and a gateway's restart | Within the cap | Within the cap |
 
 The figures for use under HTTP/1.1 are the earlier ones, for a silent server.
+
+## What it costs
+
+A shard's CPU for a small GET from `wrk` to nginx, without TLS or keys, in three alternating runs on a busy machine:
+
+| | µs a request | Connections to nginx, for 40 clients |
+| --- | --- | --- |
+| HTTP/1.1 | 30.5, 29.1, 29.9 | 40 |
+| HTTP/2 | 51.3, 46.2, 48.0 | About 250, since each rests until 10 ms after its last PING |
+
+A profile puts about half of the difference in the kernel, which carries the PING and its acknowledgement, a third in nghttp2, and the rest in our code.
+So the second parse is the smallest part. Framing of our own would save most of that third, and was not built.

@@ -22,7 +22,11 @@ const fs = require('fs'), http2 = require('http2');
 const tls = {key: fs.readFileSync('app.key'), cert: fs.readFileSync('app.pem'), allowHTTP1: true};
 const server = process.argv[2] ? http2.createSecureServer(tls) : http2.createServer();
 let sessions = 0;
-server.on('session', session => session.number = ++sessions);
+process.setMaxListeners(0).on('SIGHUP', () => {});
+server.on('session', session => {
+  session.number = ++sessions;
+  process.once('SIGHUP', () => session.close());
+});
 server.on('upgrade', (request, socket) => {
   socket.write('HTTP/1.1 101 Switching Protocols\\r\\nUpgrade: websocket\\r\\nConnection: Upgrade\\r\\n\\r\\n');
   socket.on('error', () => {}).write(Buffer.from('\\x81\\x03' + request.httpVersion, 'latin1'));
@@ -94,22 +98,32 @@ def read_until(sock, end):
 both_ways = pytest.mark.parametrize("tls", ["", "ssl"], ids=["h2c", "tls"])
 
 
-@both_ways
-def test_reloads_of_nginx_strand_no_key(tls):
-    """nginx is 60 ms away, so at each reload several payments are on their way to connections that it has closed."""
-    mesh = mesh_for(tls)
-    nginx = start_nginx(f"server {{ listen 8080 {tls} http2; return 200 paid; }}")
-    mesh.up()
+def pay_through_reloads(mesh, server):
+    """The server is 60 ms away, so at each reload several payments are on their way to connections that it has closed."""
     spread(["app-a"], 0.06)
     pools = [Pool() for _ in range(20)]
     with ThreadPoolExecutor() as thread:
         answers = thread.submit(paced, 100, 10, lambda n: pools[n % 20].ask(key=f"pay-{n}"))
         for _ in range(10):
             time.sleep(0.9)
-            nginx.send_signal(signal.SIGHUP)
+            server.send_signal(signal.SIGHUP)
     assert tally(answers.result()) == {"200": 1000}
     assert until(lambda: sorted(line[0] for line in logged()) == sorted(f"pay-{n}" for n in range(1000)), 5)
     require(mesh.metrics("a1")["proxy_refused_streams_total"] >= 10, "few payments crossed a reload")
+
+
+@both_ways
+def test_reloads_of_nginx_strand_no_key(tls):
+    mesh = mesh_for(tls)
+    nginx = start_nginx(f"server {{ listen 8080 {tls} http2; return 200 paid; }}")
+    pay_through_reloads(mesh.up(), nginx)
+
+
+def test_sessions_that_node_closes_strand_no_key():
+    mesh = mesh_for()
+    Path("server.js").write_text(NODE)
+    node = spawn("node", "node server.js", "app-a")
+    pay_through_reloads(mesh.up(), node)
 
 
 def test_a_payment_that_the_server_behind_haproxy_drops_is_not_sent_again():
