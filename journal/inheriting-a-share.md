@@ -29,6 +29,11 @@ The bound is never inherited, since nothing proves that a gateway is dead. It is
 - With three witnesses the model passed 14 million states unfinished. It has the heir's own and the one that two quorums share: 858,450 states. So Spin does not check the quorums' sizes, loans or changes of `mesh.toml`.
   `Leases.TheCapHoldsThroughRandomFaults` runs the real quorums, on nine or ten nodes.
 
+## The lease's term
+
+It was 3 s, so inheritance began a second after sites had reset the dead gateway's clients, and those had gone to other origins by then. With 2 s it begins as they reconnect.
+On one seed at 1:500, the ten seconds after the fault had 652 missed requests with 3 s, and 456 with 2 s. The price is that shards keep to the kept part once their supervisor has stood still for 2 s.
+
 ## Two new ways over the cap
 
 The first version was set aside for these, and for two unit tests that missed their throughput.

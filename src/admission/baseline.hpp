@@ -20,6 +20,7 @@ constexpr TraitValue value_of(Standing standing) {
 
 struct BaselineEntry : HistoryEntry {
   static constexpr double kHistoryS = 600;
+  static constexpr double kArrearsS = 0;
 
   void fade(float /*age_s*/, float /*recent*/, float /*past*/) {}
   [[nodiscard]] std::pair<bool, float> notability(Instant /*now*/) const {

@@ -60,22 +60,31 @@ struct Activity {
 struct HistoryEntry {
   /// The most that are excused, for each usual request.
   static constexpr double kRetries = 3;
+  /// A busy one that has had less than its usual may make up for so long: a route's move, and its retries.
+  static constexpr double kArrearsS = 40;
 
   std::uint64_t id = 0;
   Instant updated;
   double history_at_s = 0;  ///< By the clock of count_time().
   Activity recent;
   float history = 0;
+  /// The usual requests that it has gone without, as behind a dead site. It is negative while they are too
+  /// few to tell from chance.
+  float arrears = 0;
+  float made_up = 0;  ///< Recently, of those.
 
   /// `credit` is the share of its answered requests that add to the history. A few declined cards are part of
   /// any business, but what the application mostly rejects earns nothing.
   void add(const Activity& activity, double credit) {
     recent += activity;
+    made_up += std::clamp(arrears, 0.0F, activity.served);
+    arrears -= activity.served;
     const float earned = activity.served - (recent.is_mostly_rejected() ? activity.rejected : 0);
     history = std::max(0.0F, history + static_cast<float>(credit) * earned);
   }
   [[nodiscard]] double demand(double usual) const {
-    return recent.asked - std::min<double>(recent.excused, kRetries * usual);
+    const double owed = std::max(arrears, 0.0F) + made_up;
+    return std::max(0.0, recent.asked - std::min<double>(recent.excused, kRetries * (usual + owed)) - owed);
   }
 };
 
@@ -194,6 +203,11 @@ class HistoryTable {
     const float past = std::exp(
         static_cast<float>((std::exchange(entry.history_at_s, roomy_s) - roomy_s) / Entry::kHistoryS));
     entry.recent.fade(recent);
+    entry.made_up *= recent;
+    const auto expected = static_cast<float>(usual(entry.history));
+    const auto per_s = static_cast<float>(expected > kFree ? expected / kRecentS : 0);
+    entry.arrears =
+        std::min<float>(std::max(entry.arrears, -expected) + per_s * age_s, per_s * Entry::kArrearsS);
     entry.history *= past;
     entry.fade(age_s, recent, past);
   }

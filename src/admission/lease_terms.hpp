@@ -8,7 +8,7 @@
 namespace seawall::admission {
 
 /// From when a renewal was sent.
-constexpr Duration kLeaseTerm = 3s;
+constexpr Duration kLeaseTerm = 2s;
 /// From when a grant was asked for.
 constexpr Duration kGrantTerm = 1s;
 /// For clocks' rates, and for permits that cool a moment after a 100.

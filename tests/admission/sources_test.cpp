@@ -69,6 +69,22 @@ TEST_F(Table, RetriesOfRequestsThatWereLightDoNotCount) {
   EXPECT_EQ(sources.judge(kSource, {}, now).standing, Standing::busy);
 }
 
+TEST_F(Table, ASteadySourceMayMakeUpForASilenceAndNoMore) {
+  behave(kSource, requests(10), 10min, 400);
+  behave(kSource, {}, 20s, 400);
+  behave(kSource, requests(40), 5s, 400, true);
+  EXPECT_EQ(weight(), 0);
+  behave(kSource, requests(40), 5s, 400, true);
+  EXPECT_GT(weight(), 0);
+}
+
+TEST_F(Table, ALongSilenceEarnsNoLongerBurst) {
+  behave(kSource, requests(10), 10min, 400);
+  behave(kSource, {}, 5min, 400, true);
+  behave(kSource, requests(100), 6s, 400, true);
+  EXPECT_GT(weight(), 0);
+}
+
 TEST_F(Table, ASteadyPoolIsLightThoughEveryRequestFollowsAnAnswerAtOnce) {
   behave(kSource, requests(100), 10min, 400);
   behave(kSource, {.requests = {.asked = 100, .served = 100}, .repeats = 100, .eager = 100}, 1min, 400, true);

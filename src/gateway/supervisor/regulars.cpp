@@ -14,6 +14,7 @@ constexpr std::string_view kVersion2 = "seawall regulars 2";
 constexpr float kRateInVersion1 = 10;
 
 constexpr float kLeastRate = 1;
+constexpr double kAgeOfTheFile = 20;  // seconds
 
 }  // namespace
 
@@ -42,6 +43,8 @@ void Regulars::load() {
   std::string line;
   if (!std::getline(file, line) || (line != kVersion1 && line != kVersion2)) return;
   saved_.clear();
+  // These rates show what is usual. Without that, their sources' retries would count against them.
+  if (file.peek() != EOF) sources_.inherit_age(kAgeOfTheFile);
   while (std::getline(file, line)) {
     std::istringstream words(line);
     std::string text;
