@@ -6,8 +6,10 @@ import struct
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.mesh import Mesh, Service
-from rig.network import SERVICE_IPV6, cut, link, mac
+from rig.network import SERVICE, SERVICE_IPV6, cut, link, mac
 from rig.shell import background, inside, now, require, run, sh, spawn, until
 
 FRR = """router bgp 64600
@@ -85,9 +87,15 @@ def test_curl_over_ipv6_survives_a_sites_death_behind_frr():
         assert {one for one in sources - {"::", f"2001:db8:{n}::2"} if not one.startswith("fe80:")} == {SERVICE_IPV6}
 
 
-def test_a_site_that_has_seen_no_client_can_answer_for_a_dead_one():
-    mesh = Mesh(sites={"s1": [link(1, prefer=200)], "s2": [link(2)]}, ipv6=True).up()
-    require(until(lambda: len(mesh.router.routes("master6")) == 2, 20), "IPv6 is not announced")
+@pytest.mark.parametrize("ends", ["198.18.2.", "2001:db8:2::"], ids=["ipv4_session", "ipv6_session"])
+def test_a_site_that_has_seen_no_client_can_answer_for_a_dead_one(ends):
+    mesh = Mesh(sites={"s1": [link(1, prefer=200)], "s2": [link(2, address=ends + "1", local_address=ends + "2")]}, ipv6=True)
+    if ":" in ends:  # and the mesh has no IPv4 at all
+        mesh.edit = lambda text: text.replace('"203.0.113.0/24", ', "").replace(f'"{SERVICE}", ', "")
+    mesh.init()
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    require(until(lambda: len(mesh.router.routes("master6")) == 2, 60), "IPv6 is not announced")
     mesh.router.force_route(1)  # so nothing that the client sends reaches s2
     client = mesh.client(ipv6=True)
     require(until(lambda: client.ask(timeout=2).status == 200, 20), "IPv6 is not served")
