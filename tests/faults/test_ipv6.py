@@ -4,10 +4,10 @@ import time
 
 import pytest
 
-from rig.client import ANONYMOUS, tally
+from rig.client import ANONYMOUS, Pool, tally
 from rig.mesh import Mesh, Service
 from rig.network import SERVICE_IPV6, link
-from rig.shell import inside, require, sh, together, until
+from rig.shell import background, inside, paced, require, sh, together, until
 
 
 def two_sites(**settings):
@@ -90,3 +90,27 @@ def test_passthrough_names_an_ipv6_client():
         header = listener.accept()[0].recv(52, socket.MSG_WAITALL)
     ends = socket.inet_pton(socket.AF_INET6, "3fff:1::9") + socket.inet_pton(socket.AF_INET6, SERVICE_IPV6)
     assert header[13:] == b"\x21\0\x24" + ends + client.getsockname()[1].to_bytes(2, "big") + b"\0\x19"
+
+
+@pytest.mark.slow
+def test_a_flooder_that_moves_on_after_each_ban_has_its_48_banned():
+    mesh = two_sites(cap=20)
+    merchant, bans = Pool(source="100.64.1.1"), set()
+    background(paced, 30, 200, lambda _: merchant.ask(timeout=3))  # so that there is no room in which to earn a history
+    time.sleep(3)
+
+    def is_banned(*prefixes):
+        bans.update(rule["rule"].split()[1] for rule in mesh.json("rules list --list abusers")["rules"])
+        return bans & set(prefixes)
+
+    def flood(subnet):
+        client = mesh.client(f"3fff:bad:1:{subnet}::1")
+        while not bans & {f"3fff:bad:1:{subnet}::/64", "3fff:bad:1::/48"}:
+            if client.ask(timeout=3).failure:
+                time.sleep(0.1)
+    for subnet in range(1, 7):
+        background(flood, subnet)
+        require(until(lambda: is_banned(f"3fff:bad:1:{subnet}::/64", "3fff:bad:1::/48"), 40, 0.3), f"no ban came after {bans}")
+    assert "3fff:bad:1::/48" in bans
+    assert until(lambda: mesh.client("3fff:bad:1:ffff::1").ask_once(timeout=2).label == "timeout", 10)
+    assert until(lambda: mesh.client("3fff:bad:2::1").ask_once(timeout=2).status == 200, 30)
