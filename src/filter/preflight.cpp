@@ -204,12 +204,14 @@ void check_uplink(const Device& device, const std::vector<Device>& devices, cons
 /// While no filter is attached, the kernel would answer for such an address and reset every connection.
 void check_services_are_not_local(const config::MeshConfig& mesh, const Device& device, Findings& out) {
   for (const auto& service : mesh.services) {
-    if (!device.addresses.contains(service.endpoint.address)) continue;
-    const std::string address = service.endpoint.address.to_string();
-    out.push_back(
-        {Level::error, device.name,
-         fmt::format("it holds {}, so this kernel could reset clients of {}", address, service.name),
-         fmt::format("ip address del {} dev {}", address, device.name)});
+    for (const Endpoint& endpoint : service.endpoints()) {
+      if (!device.addresses.contains(endpoint.address)) continue;
+      const std::string address = endpoint.address.to_string();
+      out.push_back(
+          {Level::error, device.name,
+           fmt::format("it holds {}, so this kernel could reset clients of {}", address, service.name),
+           fmt::format("ip address del {} dev {}", address, device.name)});
+    }
   }
 }
 

@@ -14,10 +14,14 @@ namespace seawall::flows {
 namespace {
 
 constexpr packet::Flow kFlow = {.client = 0xc6336407, .service = 0xcb007101, .service_port = 443};
+constexpr packet::Flow kIpv6Flow = {
+    .client = {0x3fffULL << 48, 7}, .service = {0x20010db8ULL << 32, 1}, .service_port = 443};
 
 config::MeshConfig describe_mesh() {
   config::MeshConfig config;
-  config.services = {{.name = "pay", .endpoint = {ip_address_of(kFlow.service), kFlow.service_port}}};
+  config.services = {{.name = "pay",
+                      .endpoint = {ip_address_of(kFlow.service), kFlow.service_port},
+                      .second_address = ip_address_of(kIpv6Flow.service)}};
   config.sites.emplace_back().machines = {{{.id = {1}, .role = config::Role::site}}};
   config.origins = {
       {.applications = {{"pay", {}}}, .gateways = {{{.id = {3}, .role = config::Role::gateway}}}}};
@@ -72,7 +76,7 @@ class World {
  private:
   // Chance would never find a valid cookie.
   static Bytes near_handshake(FuzzedDataProvider& input, const PaperEdge& edge, const std::string& payload) {
-    packet::Flow flow = kFlow;
+    packet::Flow flow = input.ConsumeBool() ? kIpv6Flow : kFlow;
     flow.client_port = input.ConsumeIntegralInRange(1, 4);
     const auto isn = input.ConsumeIntegral<std::uint32_t>();
     const filter::CookieKeys& keys = edge.keys[0];
