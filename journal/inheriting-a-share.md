@@ -55,3 +55,10 @@ Counting only witnesses with the same file would have cost a gateway its share w
 
 **The throughput.** Of a cap of 240, an heir sent 201 where the test asks for 204. Halving the room above the peak mended that. With a cut-off gateway still sending, the origin got 221 of the 228 asked for, and then 226:
 that gateway went on lowering what it kept, which nobody heard. It now lowers it only while renewals are accepted.
+
+## What is left of the impact
+
+At 1:500 the fault itself costs 10 or 11 s: 3 until sites reset the clients, and 7 while those return. For the rest of the outage about 1.5% of requests are late, where 0.6% are without a fault, and chance takes a second in three or four over the 2% that count as impact.
+Half of those are first requests on new connections that go to a distant origin. The two origins with both gateways stay 91% full while the heir is at 75%, since connections last for minutes.
+
+The first version's run had two resets that nobody traced. In a later run at 1:500, all 1,424 resets came within 3 s of the sites' verdict, on connections that were older than the fault.

@@ -16,3 +16,5 @@ A connection that the kernel has still gets the rest of its answer only once it 
 A bot behind a dead site is spared too, but it can add no connection meanwhile. If the tables fill with spared connections, sites refuse SYNs.
 
 **What remains.** The scenario's clients wait 30 s, as long as the slowest route takes. Some are first heard in their last second, and the judge calls their timeout a strict hang: 22 in that run. No gateway could have answered or reset those in time.
+
+One mission run, with seed 8202 at 1:2000, had a hung connection. Its history was not kept, and the same seed had none after these changes, so we cannot say that it was of these kinds.
