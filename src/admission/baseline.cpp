@@ -123,7 +123,7 @@ bool Baseline::is_odd(const Traits& traits, Instant now) const {
   std::transform(
       traits.begin(), traits.begin() + index_of(Trait::network), evidence.begin(),
       [&](TraitValue value) { return doublings(growth(with_all(read_pooled(value, now))), whole); });
-  return combine(evidence) > 0;
+  return combine(evidence) > 1;
 }
 
 // A flood that stays just within the caps must not become the baseline. So a value's history at most triples

@@ -28,17 +28,16 @@ void tell_busiest(const auto& activities, google::protobuf::RepeatedPtrField<New
     one.set_excused(activity.excused);
     one.set_set_aside(activity.set_aside);
     one.set_spared(activity.spared);
+    one.set_odd(activity.odd);
+    one.set_plain(activity.plain);
   }
 }
 
 Activity activity_of(const News::Activity& told) {
-  const bool is_sane =
-      std::ranges::all_of(std::array{told.asked(), told.served(), told.refused(), told.rejected(),
-                                     told.excused(), told.set_aside(), told.spared()},
-                          is_count);
-  return is_sane ? Activity{told.asked(),   told.served(),    told.refused(), told.rejected(),
-                            told.excused(), told.set_aside(), told.spared()}
-                 : Activity();
+  const Activity activity{told.asked(),     told.served(), told.refused(), told.rejected(), told.excused(),
+                          told.set_aside(), told.spared(), told.odd(),     told.plain()};
+  using Counts = std::array<float, sizeof activity / sizeof(float)>;
+  return std::ranges::all_of(std::bit_cast<Counts>(activity), is_count) ? activity : Activity();
 }
 
 void write_history(const auto& table, News::History& history, Instant now) {

@@ -37,6 +37,9 @@ struct Activity {
   float set_aside = 0;
   /// For a source: light, although most of what it sends is being refused.
   float spared = 0;
+  /// For a source: its heavy requests, divided by Baseline::is_odd().
+  float odd = 0;
+  float plain = 0;
 
   Activity& operator+=(const Activity& more) {
     asked += more.asked;
@@ -46,11 +49,13 @@ struct Activity {
     excused += more.excused;
     set_aside += more.set_aside;
     spared += more.spared;
+    odd += more.odd;
+    plain += more.plain;
     return *this;
   }
   void fade(float kept) {
-    *this = {asked * kept,   served * kept,    refused * kept, rejected * kept,
-             excused * kept, set_aside * kept, spared * kept};
+    *this = {asked * kept,     served * kept, refused * kept, rejected * kept, excused * kept,
+             set_aside * kept, spared * kept, odd * kept,     plain * kept};
   }
 
   [[nodiscard]] bool is_mostly_rejected() const { return 2 * rejected > served; }

@@ -33,6 +33,8 @@ constexpr double kBeyondAnyPast = 20;
 constexpr double kLeastWaste = 5;
 /// A limit makes a source reconnect. That pays only if it spares about so many refusals for each handshake.
 constexpr double kRefusalsInAHandshake = 20;
+/// Until the counts of its plain requests have caught up with it.
+constexpr Duration kSettling = 1500ms;
 constexpr Duration kPatience = 5s;
 /// For the other clients behind an address to show up, and between their requests.
 constexpr Duration kNeighboursGap = 30s;
@@ -85,15 +87,14 @@ std::string to_string(SourceId source) {
 
 std::string_view name_of(Standing standing) {
   constexpr auto kNames = std::to_array<std::string_view>(
-      {"unseen", "seen", "frequent", "persistent", "rejected", "occasional", "regular", "busy"});
+      {"unseen", "seen", "frequent", "persistent", "rejected", "occasional", "returning", "regular", "busy"});
   return kNames[static_cast<size_t>(standing)];
 }
 
 void SourceEntry::fade(float age_s, float fast, float past) {
   const float slow = std::exp(-age_s / static_cast<float>(kHistoryS));
   ledger_history *= past;
-  for (float* count : {&handshakes, &resets, &blocked, &odd, &plain, &eager, &ledger, &ignored_recently})
-    *count *= fast;
+  for (float* count : {&handshakes, &resets, &blocked, &eager, &ledger, &ignored_recently}) *count *= fast;
   for (float* count : {&opened, &let_in, &repeats, &refused, &ignored}) *count *= slow;
   lately.fade(slow);
   floods &= ignored >= kManyIgnored;
@@ -125,16 +126,22 @@ Standing Sources::standing_of(const SourceEntry& entry) const {
   constexpr double kAFew = 2.5;
   constexpr double kMany = 8;
   constexpr double kStrangersRetries = 2;
+  constexpr Duration kVisit = 30s;
   const double rate = entry.history / span_s();
   const double expected = rate * SourceEntry::kHistoryS;
   const double asked =
       entry.lately.asked -
       std::min<double>(entry.lately.refused, std::max(kStrangersRetries, SourceEntry::kRetries * expected));
-  if (entry.history > kAFew && beyond(asked, expected) < kAFew) {
+  const bool is_within = beyond(asked, expected) < kAFew;
+  if (entry.history > kAFew && is_within) {
     if (entry.history < kMany || rate < kRegularRate || entry.updated < entry.crowd_until)
       return Standing::occasional;
     return rate < 1 ? Standing::regular : Standing::busy;
   }
+  // A visit's first request earns a history only while there is room. If that counted for its next step, the
+  // Baseline would never see what such a step looks like during a flood.
+  if (entry.history > 0.5 && is_within && entry.updated - entry.first_seen > kVisit)
+    return Standing::returning;
   if (asked < 0.5) return Standing::unseen;
   if (entry.lately.is_mostly_rejected()) return Standing::rejected;
   return asked < kAFew ? Standing::seen : asked < kMany ? Standing::frequent : Standing::persistent;
@@ -146,13 +153,13 @@ Sources::Judgement Sources::judge(SourceId id, const Usage& unreported, Instant 
   Judgement judged{.weight = weight_of(entry, unreported),
                    .standing = standing_of(entry),
                    .has_past = kBeyondAnyPast * expected > entry.recent.asked,
-                   .is_pressing = entry.pressing_since != Instant(),
+                   .is_pressing = entry.pressing_since != Instant() && now - entry.pressing_since > kSettling,
                    .is_limited = entry.is_limited()};
   judged.gave_way = judged.standing < Standing::occasional &&
                     entry.lately.refused - entry.lately.excused > std::max(entry.lately.served, 0.5F);
   if (judged.weight == 0) return judged;
   // They get no more than the address would have had without its bot.
-  if (const double plain = entry.plain + unreported.plain + 1; entry.odd > plain)
+  if (const double plain = entry.recent.plain + unreported.requests.plain + 1; entry.recent.odd > plain)
     judged.of_neighbours = doublings(beyond(plain, expected) / kFree, kHeavy, kChurner - 1);
   if (random != nullptr && judged.weight < kFlooder && expected > kFree && is_settled() &&
       random->chance(expected / (entry.demand(expected) + unreported.requests.asked))) {
@@ -175,19 +182,20 @@ bool Sources::is_banned(SourceId id, Instant now) const {
 }
 
 void Sources::add(SourceEntry& entry, const Activity& requests) {
+  if (entry.first_seen == Instant() && entry.history == 0) entry.first_seen = entry.updated;
   // The mesh may have room while the service that it floods has none.
   const bool gives_way = entry.recent.refused - entry.recent.excused > kFree;
   entry.add(requests, header_->is_full || entry.floods || gives_way || entry.is_limited() ? 0 : 1);
   entry.lately += requests;
-  if (entry.first_seen == Instant()) entry.first_seen = entry.updated;
   if (requests.spared > 0) entry.shared_until = entry.updated + kNeighboursGap;
 }
 
 void Sources::watch_pressure(SourceEntry& entry) const {
   const bool presses =
       waste_of(entry) > std::max(use_of(entry), kLeastWaste + kBeyondAnyPast * entry.history / span_s());
-  if (!presses || entry.pressing_since == Instant())
-    entry.pressing_since = presses ? entry.updated : Instant();
+  if (presses && entry.pressing_since == Instant()) entry.pressing_since = entry.updated;
+  // It is served more as soon as its fellows are limited, and that must not clear it.
+  if (waste_of(entry) < kLeastWaste) entry.pressing_since = {};
 }
 
 std::optional<std::uint32_t> Sources::limit_for(SourceId id, std::uint32_t pool, Instant now) {
@@ -198,7 +206,8 @@ std::optional<std::uint32_t> Sources::limit_for(SourceId id, std::uint32_t pool,
   if (now - std::max(entry.pressing_since, entry.limited) < (was_there ? kNeighboursGap : kPatience) ||
       now < std::max(entry.shared_until, entry.banned_until))
     return std::nullopt;
-  const double limit = 1 + entry.history / span_s() + kGrowth * use_of(entry);
+  // Any more, and a few such sources would keep every permit taken, so that clients had to wait.
+  const double limit = 1 + entry.history / span_s() + use_of(entry) / 2;
   // A pool whose requests the application accepts may be a merchant's, however many of them find no room.
   const bool churns = entry.let_in > kOpenedForEachRepeat * entry.repeats + 2 * (pool + 1);
   const bool is_unwanted = entry.lately.is_mostly_rejected() || entry.blocked > entry.recent.asked;
@@ -217,8 +226,6 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
   entry.let_in += usage.handshakes - usage.resets;
   entry.resets += usage.resets;
   entry.blocked += usage.blocked;
-  entry.odd += usage.odd;
-  entry.plain += usage.plain;
   watch_pressure(entry);
   entry.eager += usage.eager;
   entry.repeats += usage.repeats;

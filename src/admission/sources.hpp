@@ -24,10 +24,8 @@ std::string to_string(SourceId source);
 struct Usage {
   Activity requests;
   float handshakes = 0;
-  float resets = 0;   ///< Those of them that were refused.
-  float blocked = 0;  ///< Requests that a rule dropped. They are not in `requests`.
-  float odd = 0;      ///< This and the next divide its heavy requests by Baseline::is_odd().
-  float plain = 0;
+  float resets = 0;        ///< Those of them that were refused.
+  float blocked = 0;       ///< Requests that a rule dropped. They are not in `requests`.
   float repeats = 0;       ///< Requests on connections that had been used before.
   float eager = 0;         ///< Those of them that came the moment that the last had its answer.
   float ignored = 0;       ///< Refusals after which it asked again at once.
@@ -45,7 +43,8 @@ enum class Standing : std::uint8_t {
   rejected,  ///< The application has rejected most of it.
   // Those within their history, by its rate:
   occasional,
-  regular,  ///< From here up, its connections pass a closed door.
+  returning,  ///< Its history is only a request or two. Bots have that more easily, so it is counted apart.
+  regular,    ///< From here up, its connections pass a closed door.
   busy,
 };
 std::string_view name_of(Standing standing);
@@ -55,9 +54,9 @@ struct SourceEntry : HistoryEntry {
   static constexpr double kHistoryS = 120;
   static constexpr Duration kLimitLasts = 1min;
 
-  Instant first_seen;
+  Instant first_seen;  ///< Zero if its history was restored.
   Instant banned_until;
-  Instant pressing_since;  ///< While most of its tries, and far more than it usually makes, are refused.
+  Instant pressing_since;  ///< Since most of its tries, and far more than it usually makes, were refused.
   Instant shared_until;    ///< Meanwhile some were light, so others are behind this address too.
   Instant limited;         ///< When the sites were last told to.
   Instant told;
@@ -67,8 +66,6 @@ struct SourceEntry : HistoryEntry {
   float handshakes = 0;
   float resets = 0;
   float blocked = 0;
-  float odd = 0;
-  float plain = 0;
   float eager = 0;
   float ledger = 0;
   float ignored_recently = 0;
@@ -132,7 +129,7 @@ class Sources : public HistoryTable<SourceEntry> {
   /// gateways about.
   Finding record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now);
   /// Call it after record(). If refusing this source has become the sites' work, it gives the new connections
-  /// a second that they should still pass: a little more than it is being served.
+  /// a second that they should still pass.
   std::optional<std::uint32_t> limit_for(SourceId id, std::uint32_t pool, Instant now);
   /// Its requests at another gateway.
   void record(SourceId id, const Activity& requests, Instant now) { add(place(id.value, now), requests); }

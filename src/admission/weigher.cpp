@@ -47,7 +47,7 @@ Weight Weigher::weigh(Request& request, const Allowance& allowance, Random& rand
   request.standing = judged.standing;
   if (weight >= kHeavy && allowance.is_short) {
     const bool is_odd = histories_.baseline.is_odd(request.traits, now);
-    ++(is_odd ? usage.odd : usage.plain);
+    ++(is_odd ? usage.requests.odd : usage.requests.plain);
     if (!is_odd && !request.eager && judged.of_neighbours < weight) {
       weight = judged.of_neighbours;
       request.standing = Standing::seen;

@@ -228,6 +228,36 @@ TEST(BorrowedCredential, LeavesItsOwnShoppersWithOtherBrowsersTheirService) {
   EXPECT_GE(own_shoppers.share(), 0.9);
 }
 
+// In peace their first requests earn them a history, and in a flood they do not.
+TEST(ShoppersOfSeveralSteps, FinishDuringAFlood) {
+  for (const Flood& flood : kFloods) {
+    if (!std::set<std::string>{"one_script", "all_made_up", "cards_at_every_merchant",
+                               "shoppers_that_come_back"}
+             .contains(flood.name))
+      continue;
+    Market market(kSettings[0].layout, kSettings[0].load);
+    Market::Score score;
+    std::array<Call, 40> shoppers;
+    size_t count = 0;
+    market.add(0.1, score, [&] {
+      Call& call = shoppers[count % shoppers.size()];
+      const size_t step = (count / shoppers.size() + count % shoppers.size()) % 6;
+      if (step == 0 || call.address == 0) call = market.shopping_at(market.some_merchant());
+      call.route = 100 + step;
+      call.keeps_alive = true;
+      ++count;
+      return call;
+    });
+    market.run_for(90s);
+    market.add(2.5, market.bots, [&] { return flood.call(market); });
+    market.run_for(10s);
+    score = {};
+    market.run_for(30s);
+    fmt::print("{}: on time: {:.1f}%\n", flood.name, 100 * score.share());
+    EXPECT_GE(score.share(), 0.9) << flood.name;
+  }
+}
+
 // With no merchants, nothing that these bots send is unlike the whole.
 TEST(OnlyShoppers, AreToldFromExactCopiesInOtherNetworks) {
   Market market(kSettings[0].layout, 0.02);
