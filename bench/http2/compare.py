@@ -104,6 +104,10 @@ def main():
         print(f"{name}, {load}: {statistics.median(results):.1f} us a request ({min(results):.1f} to {max(results):.1f}), "
               f"{statistics.median(ratios):.2f} times HTTP/1.1 ({min(ratios):.2f} to {max(ratios):.2f})")
 
+    for name, (_, address) in servers.items():
+        text = sh(f"h2load -c 1 -m 100 -n {options.requests} -d body https://{address}/pay", "client")
+        print(f"{name}, one connection:", re.search(r"[\d.]+ req/s", text)[0], "and", re.search(r"status codes: (.*)", text)[1])
+
 
 if __name__ == "__main__":
     main()
