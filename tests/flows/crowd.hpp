@@ -56,6 +56,11 @@ class Crowd {
     }
   }
 
+  /// The paths to the first so many sites have a standing queue.
+  void set_queue(size_t sites, Duration length) {
+    for (size_t site = 0; site < sites; ++site) mesh_.sessions[node_of(site)].round_trip = length;
+  }
+
   void run(Duration span) {
     for (const Instant end = now_ + span; now_ < end;) {
       now_ += kTick;
@@ -98,7 +103,8 @@ class Crowd {
     clients_[index] = {.site = site, .is_listed = clients_[index].is_listed};
     FlowState state{.id = last_id_ = last_id_.next(), .way = {node_of(site), 0}, .tracker = {0, 0, now_}};
     state.tracker.note_inbound({.acknowledgement = 1, .window = 1, .payload = ByteView(payload_).first(1)});
-    flows_.insert_or_assign(flow_of(index), state);
+    flows_.erase(flow_of(index));
+    watch_.watch(*flows_.emplace(flow_of(index), state).first);
   }
 
   void give_up(std::uint32_t index, std::uint64_t& count) {
@@ -154,7 +160,7 @@ class Crowd {
                                     .window = 1,
                                     .options = {.timestamps = {{}}},
                                     .payload = request ? ByteView(payload_) : ByteView()};
-    state.way.site = node_of(client.site);
+    watch_.note_way(state, {node_of(client.site), state.way.link});
     state.tracker.note_inbound(segment);
     watch_.note_heard(flow_of(index), state, segment, now_);
     if (request) {

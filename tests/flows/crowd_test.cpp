@@ -32,6 +32,23 @@ TEST(Crowd, IsAnsweredBehindFullLinksAndNoSiteCarriesItsNudgesAlone) {
       << "the six full sites alone would each send ten times the average";
 }
 
+TEST(Crowd, GetsFewerPacketsWhileThePathsToManySitesAreQueueing) {
+  Crowd crowd({});
+  const auto packets_per_flow_and_s = [&](Duration after) {
+    crowd.run(after);
+    const double before = packets_of(crowd);
+    crowd.run(2s);
+    return (packets_of(crowd) - before) / Crowd::Settings().flows / 2;
+  };
+  EXPECT_GT(packets_per_flow_and_s(8s), 1.2);
+  crowd.set_queue(3, 500ms);
+  EXPECT_GT(packets_per_flow_and_s(2s), 1.2) << "a few slow sites cost nobody else their help";
+  crowd.set_queue(Crowd::kSites / 2, 500ms);
+  EXPECT_LT(packets_per_flow_and_s(3s), 0.4);
+  crowd.set_queue(Crowd::kSites, 0ms);
+  EXPECT_GT(packets_per_flow_and_s(8s), 1.2);
+}
+
 TEST(Crowd, GetsFewerPacketsFromABusyShardAndStillHasNoHang) {
   Crowd crowd({.flows = 4000,
                .requests_per_flow_per_s = 0.5,

@@ -81,7 +81,7 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
       (has_cookie || known->second.ports_are_wanted ? known->second.tracker.surely_fits(*segment)
                                                     : known->second.tracker.fits(*segment))) {
     if (known->second.ports_are_wanted) note_still_in_use(known->second, *segment);
-    known->second.way = way;
+    stalls_.note_way(known->second, way);
     known->second.last_heard = now;
     known->second.rival = FlowState::Rival::none;
     if (known->second.tracker.note_inbound(*segment)) known->second.last_progress = now;
@@ -238,6 +238,7 @@ void ConnectionTable::adopt(const Handshake& handshake, WayIn way, ByteView ip,
 FlowState& ConnectionTable::add_open(const packet::Flow& flow, const FlowState& state) {
   FlowStates::value_type& entry = *flows_.emplace(flow, state).first;
   open_.emplace(entry.second.id, &entry);
+  stalls_.watch(entry);
   return entry.second;
 }
 

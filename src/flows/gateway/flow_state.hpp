@@ -3,6 +3,8 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <boost/intrusive/list_hook.hpp>
+
 #include "flows/gateway/reply_router.hpp"
 #include "flows/gateway/tracker.hpp"
 #include "flows/shard_end.hpp"
@@ -40,6 +42,12 @@ struct FlowState {
   Instant last_heard;
   Instant last_progress;
   Instant closed;  ///< When its owner released it.
+
+  /// Its key in the table and its places in the StallWatch's lists, which it leaves when it is destroyed.
+  using Hook = boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+  const packet::Flow* flow = nullptr;
+  Hook way_hook;
+  Hook slice_hook;
 };
 
 /// What counts as one source where flows are shared out. On IPv6 anyone can have a /48.

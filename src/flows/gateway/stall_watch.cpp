@@ -6,9 +6,6 @@
 namespace seawall::flows {
 namespace {
 
-/// Packets a second for each flow, when there is nothing else to do. A stall takes about that.
-constexpr double kPacketRate = 10;
-constexpr size_t kLeastFlows = 100;
 /// The longest that TCP waits between tries. A client that is unheard for longer has probably gone.
 constexpr Duration kLongestSilence = 2min;
 /// That fit into a client's timeout.
@@ -25,9 +22,6 @@ constexpr Duration kProbePeriodOnALossyLink = 2s;
 constexpr std::uint32_t kLeastWindow = 4 * 1024;
 /// For so long after trouble on any way, every flow is probed in turn.
 constexpr Duration kUnrest = 1min;
-constexpr std::uint64_t kSlices = StallWatch::kProbePeriod / StallWatch::kVisitPeriod;
-/// A flow that is being nudged has all the help there is, and a probe can only show that it needs none.
-constexpr std::uint64_t kSlicesOfTheNudged = 3 * kSlices;
 
 Duration silence_of(const FlowState& state, Instant now) {
   return state.unanswered_since ? now - *state.unanswered_since : Duration();
@@ -58,6 +52,19 @@ bool StallWatch::may_nudge(Duration silence, Instant now) const {
 bool StallWatch::is_cut_off(const FlowState& state, Instant now) const {
   return (ignores_probes(state, now) && may_nudge(silence_of(state, now), now)) ||
          common_losses_.is_full(state.way);
+}
+
+void StallWatch::watch(FlowStates::value_type& entry) {
+  auto& [flow, state] = entry;
+  state.flow = &flow;
+  by_way_[state.way].push_back(state);
+  by_slice_[state.id.value % kSlices].push_back(state);
+}
+
+void StallWatch::note_way(FlowState& state, WayIn way) {
+  if (std::exchange(state.way, way) == way) return;
+  state.way_hook.unlink();
+  by_way_[way].push_back(state);
 }
 
 void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const packet::TcpPacket& segment,
@@ -111,7 +118,7 @@ FlowState* StallWatch::find(const packet::Flow& flow, FlowId id) const {
 }
 
 double StallWatch::fullest_budget() const {
-  return kPacketRate * static_cast<double>(std::max(flows_.size(), kLeastFlows)) * to_seconds(kVisitPeriod);
+  return rate_.packets_per_s(flows_.size()) * to_seconds(kVisitPeriod);
 }
 
 std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
@@ -127,6 +134,7 @@ std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
   const bool keeps_up = mesh_.input_lag(now) <= kVisitPeriod / 2;
   std::vector<packet::Flow> hopeless = visit_stalled(now, keeps_up);
   if (keeps_up) visit_doubted(now, elapsed);
+  ran_out_ |= budget_ <= 0;
   return hopeless;
 }
 
@@ -138,6 +146,7 @@ void StallWatch::look_at_sites() {
       continue;
     }
     reachable_.insert(site.id);
+    rate_.note_site(site, router_.is_short_of_cpu(site.id));
     if (site.loss > LinkLosses::kTroubledLoss) {
       common_losses_.note_lossy_backhaul(site.id);
     } else if (!router_.is_short_of_cpu(site.id)) {
@@ -151,6 +160,7 @@ void StallWatch::sweep(Instant now) {
   losses_.fade();
   common_losses_.fade();
   look_at_sites();
+  rate_.adjust(flows_.size(), std::exchange(ran_out_, false));
   const bool everyone = roll_call_ && now >= *roll_call_;
   if (everyone) roll_call_.reset();
   if (everyone || common_losses_.any_is_full() || !suspects_.empty())
@@ -160,23 +170,36 @@ void StallWatch::sweep(Instant now) {
   if (!unrest && doubts_.empty()) return;
 
   ++sweeps_;
-  for (auto& [flow, state] : flows_) {
-    const bool is_its_turn = state.is_doubted ? (state.id.value + sweeps_) % kSlicesOfTheNudged == 0
-                                              : unrest && (state.id.value + sweeps_) % kSlices == 0;
-    const bool needs_nudges = !state.is_doubted && unrest && common_losses_.is_full(state.way);
-    const bool needs_check = !state.is_doubted && !needs_nudges &&
-                             now - state.last_probed >= kProbePeriodOnALossyLink &&
-                             losses_.is_full(state.way);
-    const bool is_routine = (is_its_turn || needs_check) && !router_.is_short_of_cpu(state.way.site);
-    const bool is_suspect = suspects_.contains(state.way.site);
-    if (is_suspect && !router_.reaches(state.way.site)) stranded_.push_back(flow);
-    if (everyone || is_routine || is_suspect) {
-      doubt(flow, state, now);
-    } else if (needs_nudges) {
-      enqueue(flow, state, now);
+  sweep_slice(unrest, now);
+  if (unrest) sweep_troubled_ways(everyone, now);
+  suspects_.clear();
+}
+
+void StallWatch::sweep_slice(bool unrest, Instant now) {
+  for (FlowState& state : by_slice_[(kSlices - sweeps_ % kSlices) % kSlices]) {
+    const bool is_its_turn = state.is_doubted ? (state.id.value + sweeps_) % kSlicesOfTheNudged == 0 : unrest;
+    if (is_its_turn && !router_.is_short_of_cpu(state.way.site)) doubt(*state.flow, state, now);
+  }
+}
+
+void StallWatch::sweep_troubled_ways(bool everyone, Instant now) {
+  absl::erase_if(by_way_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& [way, states] : by_way_) {
+    if (const bool is_suspect = suspects_.contains(way.site); everyone || is_suspect) {
+      const bool is_stranded = is_suspect && !router_.reaches(way.site);
+      for (FlowState& state : states) {
+        if (is_stranded) stranded_.push_back(*state.flow);
+        doubt(*state.flow, state, now);
+      }
+    } else if (common_losses_.is_full(way)) {
+      for (FlowState& state : states) enqueue(*state.flow, state, now);
+    } else if (losses_.is_full(way) && !router_.is_short_of_cpu(way.site)) {
+      for (FlowState& state : states) {
+        if (!state.is_doubted && now - state.last_probed >= kProbePeriodOnALossyLink)
+          doubt(*state.flow, state, now);
+      }
     }
   }
-  suspects_.clear();
 }
 
 void StallWatch::visit_doubted(Instant now, Duration elapsed) {

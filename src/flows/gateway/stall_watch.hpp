@@ -12,11 +12,14 @@
 // All that it knows and spends follows from its own flows, so each shard has one to itself.
 #pragma once
 
+#include <array>
+#include <boost/intrusive/list.hpp>
 #include <deque>
 #include <functional>
 #include <set>
 
 #include "flows/gateway/flow_state.hpp"
+#include "flows/gateway/help_rate.hpp"
 #include "flows/gateway/link_losses.hpp"
 #include "flows/gateway/stall.hpp"
 
@@ -46,6 +49,10 @@ class StallWatch {
   StallWatch(const mesh::Mesh& mesh, FlowStates& flows, ReplyRouter& router, NudgeOurs nudge_ours)
       : mesh_(mesh), flows_(flows), router_(router), nudge_ours_(std::move(nudge_ours)) {}
 
+  /// Call for each new entry of the table.
+  void watch(FlowStates::value_type& entry);
+  /// Sets the flow's way in, which nothing else may change.
+  void note_way(FlowState& state, WayIn way);
   /// Probes a flow, and nudges it until its client has been heard from.
   void doubt(const packet::Flow& flow, FlowState& state, Instant now);
   /// Call after the flow's tracker has seen a segment from the client, and before the kernel does. `now` may
@@ -69,6 +76,15 @@ class StallWatch {
   [[nodiscard]] size_t watched_count() const { return doubts_.size() + visits_.size(); }
 
  private:
+  static constexpr std::uint64_t kSlices = kProbePeriod / kVisitPeriod;
+  /// A flow that is being nudged has all the help there is, and a probe can only show that it needs none.
+  static constexpr std::uint64_t kSlicesOfTheNudged = 3 * kSlices;
+
+  template <FlowState::Hook FlowState::* hook>
+  using List =
+      boost::intrusive::list<FlowState, boost::intrusive::member_hook<FlowState, FlowState::Hook, hook>,
+                             boost::intrusive::constant_time_size<false>>;
+
   struct Doubt {
     Instant due;
     packet::Flow flow;
@@ -89,6 +105,8 @@ class StallWatch {
   void begin_visits(const packet::Flow& flow, FlowState& state, Instant since);
   void look_at_sites();
   void sweep(Instant now);
+  void sweep_troubled_ways(bool everyone, Instant now);
+  void sweep_slice(bool unrest, Instant now);
   void visit_doubted(Instant now, Duration elapsed);
   std::vector<packet::Flow> visit_stalled(Instant now, bool may_help);
   Stall::Verdict judge(Visit& visit, FlowState& state, Instant now);
@@ -104,9 +122,14 @@ class StallWatch {
   FlowStates& flows_;
   ReplyRouter& router_;
   NudgeOurs nudge_ours_;
+  // Every flow is in one of each, so that a sweep touches only those that it may have to doubt.
+  absl::flat_hash_map<WayIn, List<&FlowState::way_hook>> by_way_;
+  std::array<List<&FlowState::slice_hook>, kSlices> by_slice_;
   std::deque<Doubt> doubts_;
   std::deque<Visit> visits_;
-  double budget_ = 0;  // in packets; only stalls may overdraw it
+  double budget_ = 0;     // in packets; only stalls may overdraw it
+  bool ran_out_ = false;  // of budget, since the last sweep
+  HelpRate rate_;
   LinkLosses losses_;
   // Here each silence counts once, so that one client's own outage gets nobody nudged.
   LinkLosses common_losses_;
