@@ -14,6 +14,7 @@ struct Options {
   std::string policy = "planner";
   Path topology;
   scenario::Overrides overrides;
+  double clean_weight = 1;
   bool no_map = false;
   bool no_sflow = false;
 };
@@ -29,8 +30,8 @@ int run(const Options& options) {
                 asmap::parse_relationships(asmap::read_map_file(options.topology), options.topology),
                 scenario);
   std::filesystem::create_directories(options.out);
-  const model::Outcome outcome =
-      model::run_model(scenario, topology, policy, {!options.no_map, !options.no_sflow});
+  const model::Outcome outcome = model::run_model(scenario, topology, policy,
+                                                  {!options.no_map, !options.no_sflow}, options.clean_weight);
   write_report(outcome.report, options.out);
   fmt::print("{}{}\n", verdict_text(outcome.report), (options.out / "report.html").string());
   return exit_code(outcome.report);
@@ -50,6 +51,10 @@ void add_model(CLI::App& app) {
   command.add_option("--topology", options->topology, "A CAIDA AS-relationship file, plain, bz2 or gz")
       ->type_name("FILE");
   command.add_option("--set", options->overrides, "Overrides a key of the file")->type_name("KEY=VALUE");
+  command
+      .add_option("--clean-weight", options->clean_weight,
+                  "Clean traffic fills links so many times as much: a run's --flood-scale over its --scale")
+      ->check(CLI::Range(1e-6, 1e6));
   command.add_flag("--no-map", options->no_map, "Give the planner no AS map and no prefix table");
   command.add_flag("--no-sflow", options->no_sflow, "Give sites no counters from their neighbours");
   on_command(command, [options] { return run(*options); });

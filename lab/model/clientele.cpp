@@ -8,6 +8,7 @@ namespace {
 namespace traffic = lab::traffic;
 
 constexpr double kConnections = 4000;
+constexpr double kHeaderBytes = 66;
 
 /// Fitted to the kernel's TCP in runs with real packets. An open connection has two or three tries in a
 /// second. A new one cannot afford to lose its SYN, nor much else.
@@ -119,11 +120,16 @@ std::vector<double> Clientele::request_shares() const {
 }
 
 internet::Rate Clientele::per_request() const {
-  constexpr double kHeaderBytes = 66;
   constexpr double kMeanOverMedian = 1.6;
   const scenario::Clients& clients = scenario_.clients;
   const double packets = 2 + clients.request_bytes.median / 1400 + clients.response_bytes.median / 2800;
   return {8 * (kMeanOverMedian * clients.request_bytes.median + packets * kHeaderBytes), packets};
+}
+
+internet::Rate Clientele::overhead_per_request() {
+  constexpr double kHttpAndTlsBytes = 350;
+  constexpr double kPackets = 1.9;
+  return {8 * (kHttpAndTlsBytes + kPackets * kHeaderBytes), kPackets};
 }
 
 }  // namespace seawall::model

@@ -37,6 +37,8 @@ class Clientele {
   [[nodiscard]] std::vector<double> request_shares() const;
   /// What one request puts on a link, with its acknowledgements.
   [[nodiscard]] internet::Rate per_request() const;
+  /// What that leaves out: the HTTP head, TLS, and a share of handshakes, closes and answers to probes.
+  [[nodiscard]] static internet::Rate overhead_per_request();
 
  private:
   [[nodiscard]] Connection open(size_t host);

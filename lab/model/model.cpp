@@ -22,9 +22,10 @@ using Connection = Clientele::Connection;
 class Simulation {
  public:
   Simulation(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,
-             Aids aids)
+             Aids aids, double clean_weight)
       : scenario_(scenario),
         topology_(topology),
+        clean_weight_(clean_weight),
         policy_(policy),
         random_(scenario.seed, "requests"),
         routing_(topology, scenario.seed),
@@ -104,8 +105,11 @@ class Simulation {
         ingress.add_flood(link, source, rate, junk);
     }
     const std::vector<double> shares = clientele_->request_shares();
+    // Unweighted, all clean traffic is a thousandth of the capacity, and its overhead is of no account.
+    Rate per_request = clientele_->per_request();
+    if (clean_weight_ > 1) per_request += Clientele::overhead_per_request();
     for (internet::NetworkIndex network = 0; network < shares.size(); ++network) {
-      const Rate rate = clientele_->per_request() * (health.rps * shares[network]);
+      const Rate rate = per_request * (clean_weight_ * health.rps * shares[network]);
       rates_[network] += rate;
       if (const LinkIndex link = routing_.route(network).link; link != kNoLink)
         ingress.add_clean(link, network, rate);
@@ -214,6 +218,7 @@ class Simulation {
 
   const scenario::Scenario& scenario_;
   const internet::Topology& topology_;
+  double clean_weight_;
   PolicyName policy_;
   Random random_;
   internet::Routing routing_;
@@ -233,15 +238,16 @@ class Simulation {
 
 }  // namespace
 
-Peacetime run_peacetime(const scenario::Scenario& scenario, const internet::Topology& topology) {
-  Simulation simulation(scenario, topology, PolicyName::planner, {});
+Peacetime run_peacetime(const scenario::Scenario& scenario, const internet::Topology& topology,
+                        double clean_weight) {
+  Simulation simulation(scenario, topology, PolicyName::planner, {}, clean_weight);
   simulation.live_through_peacetime();
   return simulation.peacetime();
 }
 
 Outcome run_model(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,
-                  Aids aids) {
-  Simulation simulation(scenario, topology, policy, aids);
+                  Aids aids, double clean_weight) {
+  Simulation simulation(scenario, topology, policy, aids, clean_weight);
   simulation.live_through_peacetime();
   return simulation.run();
 }

@@ -18,7 +18,9 @@ struct Outcome {
   double longest_plan_s = 0;  ///< By the real clock.
 };
 
+/// Clean traffic fills links `clean_weight` times as much as the scenario says, as in a lab that scales the
+/// flood and the links down that much further than the clients.
 Outcome run_model(const scenario::Scenario& scenario, const internet::Topology& topology, PolicyName policy,
-                  Aids aids = {});
+                  Aids aids = {}, double clean_weight = 1);
 
 }  // namespace seawall::model

@@ -13,7 +13,9 @@ struct Peacetime {
   std::vector<internet::Announcement> announcements;  ///< By link: what sites announce under that plan.
 };
 
-/// Runs the product's planner for `scenario.peacetime_s`. Takes a few seconds.
-Peacetime run_peacetime(const scenario::Scenario& scenario, const internet::Topology& topology);
+/// Runs the product's planner for `scenario.peacetime_s`. Takes a few seconds. run_model() explains
+/// `clean_weight`.
+Peacetime run_peacetime(const scenario::Scenario& scenario, const internet::Topology& topology,
+                        double clean_weight = 1);
 
 }  // namespace seawall::model

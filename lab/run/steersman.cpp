@@ -9,8 +9,9 @@ using model::PolicyName;
 
 Steersman::Steersman(const world::Layout& layout, PolicyName policy) : layout_(layout), policy_(policy) {
   if (policy == PolicyName::planner && layout.scenario.peacetime_s > 0) {
-    peacetime_ = std::async(std::launch::async,
-                            [&layout] { return model::run_peacetime(layout.scenario, layout.topology); });
+    peacetime_ = std::async(std::launch::async, [&layout] {
+      return model::run_peacetime(layout.scenario, layout.topology, layout.clean_weight());
+    });
   }
 }
 

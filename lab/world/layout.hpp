@@ -100,6 +100,8 @@ class Layout {
   [[nodiscard]] std::string service_url() const;
   /// An origin's cap at this scale.
   [[nodiscard]] std::uint32_t cap_rps() const;
+  /// How many times as much of a link the clients fill as at the scenario's own size.
+  [[nodiscard]] double clean_weight() const { return flood_scale / scale; }
   /// The network with the most clients.
   [[nodiscard]] NetworkIndex home_network() const { return home_network_; }
 

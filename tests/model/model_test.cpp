@@ -157,6 +157,19 @@ TEST(Peacetime, ExportsAPlanThatTheProductReads) {
     EXPECT_EQ(to_announcement(state.plan[link]), peacetime.announcements[link]);
 }
 
+TEST(Peacetime, MakesRoomForClientsThatWeighEnoughToFillLinks) {
+  const scenario::Scenario scenario =
+      scenario::load_scenario(test::source_path("scenarios/quiet.toml"),
+                              {"internet.networks=1000", "sites.count=12", "duration_s=10"});
+  const internet::Topology topology = internet::generate_topology(scenario);
+  const auto on_time = [&](PolicyName policy, double clean_weight) {
+    return *run_model(scenario, topology, policy, {}, clean_weight).report.on_time;
+  };
+  EXPECT_GT(on_time(PolicyName::fixed, 1), 0.999);
+  EXPECT_LT(on_time(PolicyName::fixed, 500), 0.97);
+  EXPECT_GT(on_time(PolicyName::planner, 500), on_time(PolicyName::fixed, 500) + 0.02);
+}
+
 TEST(Events, ADeadSiteLosesItsClientsUntilRoutesSettleAndADrainedOneLosesNone) {
   for (const std::string action : {"kill", "power_off", "pause", "partition", "drain"}) {
     const Report report =
