@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "lab/model/model.hpp"
 #include "lab/run/stage.hpp"
+#include "lab/world/host/sandbox.hpp"
 
 namespace seawall::lab::run {
 namespace {
@@ -47,7 +48,8 @@ void record_modelled_scores(const world::Layout& layout, history::Recorder& reco
   if (layout.placement.machine != 0 || layout.scenario.attacks.empty()) return;
   if (layout.scenario.duration_s > kLongestModelledS) return;
   for (const auto policy : {model::PolicyName::fixed, model::PolicyName::oracle}) {
-    const auto on_time = model::run_model(layout.scenario, layout.topology, policy).report.on_time;
+    const auto on_time =
+        model::run_model(layout.scenario, layout.topology, policy, {}, layout.clean_weight()).report.on_time;
     if (on_time) recorder.add(history::ModelledScore{std::string(to_string(policy)), *on_time});
   }
 } catch (const std::exception& error) {
@@ -87,6 +89,7 @@ Lab::Lab(LabOptions options)
       watchdog_(world_, *traffic_, recorder_, narrator()),
       control_(loop_, [this](const Json& question, auto respond) { answer(question, respond); }) {
   tapped_ = traffic_.get();
+  world::weigh_against_nodes(world_.fleet().size());
   if (!options_.rejoins) recorder_.add(setup_of(layout_, to_string(options_.policy)));
   options_.dashboard.serve(loop_, [this] { return running_controller(world_); });
   if (options_.own_application) options_.own_application->serve(loop_, world_);

@@ -1,6 +1,7 @@
 #include "lab/traffic/rule_churn.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.hpp"
 
@@ -8,23 +9,31 @@ namespace seawall::lab::traffic {
 namespace {
 
 constexpr double kWritesPerSecond = 20;
+/// Of all machines together. They are one user, whom a controller allows only so many connections.
+constexpr double kMostWritesPerSecond = 120;
 constexpr double kLeastChangesInWrite = 6;
-/// Enough to keep the rate while an acknowledgement takes 2 s.
-constexpr size_t kWriters = 40;
+/// There are enough writers to keep the rate while an acknowledgement takes this long.
+constexpr double kSlowAcknowledgementS = 2;
 /// Writes that could not be sent in their time are made up for only this far back.
 constexpr Duration kLongestBacklog = 1s;
 constexpr size_t kLeastLiveRules = 1000;
 
+double most_writes_per_s(int machines) {
+  return std::min(kWritesPerSecond, kMostWritesPerSecond / machines);
+}
+
 }  // namespace
 
 RuleChurn::RuleChurn(const scenario::Rules& rules, std::vector<Prefix> space, Random random,
-                     std::function<PostChanges()> connect, Markers& markers, history::Recorder& recorder)
+                     std::function<PostChanges()> connect, Markers& markers, history::Recorder& recorder,
+                     int machines)
     : rules_(rules),
       space_(std::move(space)),
       connect_(std::move(connect)),
       markers_(markers),
       recorder_(recorder),
-      writes_per_s_(std::min(kWritesPerSecond, rules.changes_per_s / kLeastChangesInWrite)),
+      writes_per_s_(std::min(most_writes_per_s(machines), rules.changes_per_s / kLeastChangesInWrite)),
+      writer_count_(std::ceil(kSlowAcknowledgementS * most_writes_per_s(machines))),
       random_(random) {
   writers_.emplace_back([this] { submit(connect_(), first_batch()); });
 }
@@ -42,7 +51,7 @@ bool RuleChurn::is_ready() const {
 void RuleChurn::start(Instant zero) {
   if (writes_per_s_ <= 0) return;
   next_write_ = zero;
-  while (writers_.size() <= kWriters) {
+  while (writers_.size() <= writer_count_) {
     writers_.emplace_back([this] {
       const PostChanges post = connect_();
       while (std::optional<Batch> batch = next_batch()) submit(post, std::move(*batch));

@@ -22,7 +22,8 @@ class RuleChurn {
  public:
   /// Starts writing the initial rules. Each writing thread calls `connect` once.
   RuleChurn(const scenario::Rules& rules, std::vector<Prefix> space, Random random,
-            std::function<PostChanges()> connect, Markers& markers, history::Recorder& recorder);
+            std::function<PostChanges()> connect, Markers& markers, history::Recorder& recorder,
+            int machines = 1);
   ~RuleChurn();
 
   /// Whether the initial rules are acknowledged. Throws if they were refused.
@@ -60,6 +61,7 @@ class RuleChurn {
   Markers& markers_;
   history::Recorder& recorder_;
   double writes_per_s_;
+  size_t writer_count_;
   std::atomic<std::uint64_t> acknowledged_changes_ = 0;
 
   std::mutex turn_;  // held by the one thread that waits for the next write's time, and guards what follows

@@ -69,7 +69,7 @@ void Traffic::prepare() {
                               parts.scenario.rules.changes_per_s / stage.witnesses};
   parts.churn.emplace(
       share, stage.rule_space, Random(parts.scenario.seed + stage.witness, "rules"),
-      [&stage] { return connect_to_controllers(stage); }, parts.markers, parts.recorder);
+      [&stage] { return connect_to_controllers(stage); }, parts.markers, parts.recorder, stage.witnesses);
   parts.workers.emplace(parts.scenario, parts.scale, parts.population, stage);
   parts.probing.call([&parts] {
     parts.knocker.emplace(parts.stage, parts.recorder);

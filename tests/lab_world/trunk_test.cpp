@@ -71,7 +71,7 @@ struct NotingEnd : world::TrunkEnd {
 
 TEST(Departures, SendsEachMachineOneDatagramAStepAndHoldsAPacketWithNoDelayUnderOneMillisecond) {
   NotingEnd end;
-  world::Departures departures(end);
+  world::Departures departures(end, 3);
   constexpr std::uint32_t kPackets = 4000;
   Instant now = Instant() + 50us;
   for (std::uint32_t number = 0; number < kPackets; ++number, now += 100us) {
@@ -87,10 +87,26 @@ TEST(Departures, SendsEachMachineOneDatagramAStepAndHoldsAPacketWithNoDelayUnder
   EXPECT_NEAR(end.datagrams, 100 + 400, 4) << "in 400 ms";
 }
 
+TEST(Departures, SendsHalfAsManyDatagramsAmongManyMachinesAndKeepsTheOrderOfAShortDelay) {
+  NotingEnd end;
+  world::Departures departures(end, 60);
+  constexpr std::uint32_t kPackets = 4000;
+  Instant now = Instant() + 50us;
+  for (std::uint32_t number = 0; number < kPackets; ++number, now += 100us) {
+    departures.add(1, {PortKind::link, number}, {}, now, 13ms);
+    departures.add(2, {PortKind::link, number}, {}, now, 1ms);
+    departures.ship_due(now);
+  }
+  departures.ship_due(now + 1s);
+  EXPECT_EQ(end.shipped[2].size(), kPackets);
+  EXPECT_TRUE(std::ranges::is_sorted(end.shipped[2]));
+  EXPECT_NEAR(end.datagrams, 50 + 150, 4) << "in 400 ms";
+}
+
 TEST(Departures, KeepsEachLanesOrderWhoeverShips) {
   constexpr std::uint32_t kPackets = 20'000;
   NotingEnd end;
-  world::Departures departures(end);
+  world::Departures departures(end, 3);
   {
     std::vector<std::jthread> lanes;
     for (const int lane : {0, 1, 2}) {

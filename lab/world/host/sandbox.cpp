@@ -48,13 +48,15 @@ void become_lab(int supervisor, const Path& directory) {
   (void)::signal(SIGPIPE, SIG_IGN);
   seal(directory);
   allow_descriptors();
-  // Where Linux shares the cores out by session, each node is one. The wire and the clients stand for the
-  // whole rest of the world, and must not starve beside 70 of them.
   ::setsid();
-  std::ofstream("/proc/self/autogroup") << "-15";
 }
 
 }  // namespace
+
+void weigh_against_nodes(size_t nodes) {
+  constexpr size_t kFewNodes = 4;
+  std::ofstream("/proc/self/autogroup") << (nodes > kFewNodes ? "-15" : "-5");
+}
 
 int run_sealed(const Path& directory, const std::function<int()>& lab) {
   sigset_t awaited;

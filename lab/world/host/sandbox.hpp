@@ -19,4 +19,9 @@ inline Path inside(const Path& name = {}) {
 /// starts.
 int run_sealed(const Path& directory, const std::function<int()>& lab);
 
+/// Call inside the lab. Where Linux shares the cores out by session, each node is one. The wire and the
+/// clients stand for the whole rest of the world, and must not starve beside 70 of them. Beside a few they
+/// weigh as much as three, or they would starve those on a machine that is short of cores.
+void weigh_against_nodes(size_t nodes);
+
 }  // namespace seawall::lab::world

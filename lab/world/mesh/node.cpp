@@ -63,10 +63,9 @@ void Node::power_on() {
   wire_.plug_new({PortKind::station, index_}, network, "backhaul");
   auto lines = bring_up("backhaul", station_.address.to_string() + "/8");
   if (station_.origin >= 0) append(lines, jumbo_frames(layout_, station_));
-  std::vector<UniqueFd> devices;
   for (const CableIndex cable : cables()) {
     const std::string name = layout_.device_of(layout_.link_of(cable));
-    devices.push_back(network.add_device(name, Framing::ethernet));
+    wire_.plug_new({PortKind::link, cable}, network, name);
     lines.push_back(fmt::format("link set {} address {:02x}", name,
                                 fmt::join(frame_header(cable, 0).destination.bytes, ":")));
     append(lines, bring_up(name, Layout::site_address(cable).to_string() + "/31"));
@@ -74,7 +73,7 @@ void Node::power_on() {
       lines.push_back(fmt::format("address add {}/47 dev {} nodad",
                                   internet::twin_of(Layout::site_address(cable)).to_string(), name));
   }
-  if (!devices.empty()) {
+  if (!cables().empty()) {
     network.set("ipv4/tcp_timestamps", "2");  // With no random offset, they say when a BGP message was sent.
     // Whatever the kernel sends by itself then leaves as well, past the tap.
     lines.push_back("route add default via " + Layout::neighbour_address(cables().front()).to_string());
@@ -88,9 +87,6 @@ void Node::power_on() {
     }
   }
   network.configure(lines);
-  for (auto device = devices.begin(); const CableIndex cable : cables()) {
-    wire_.plug({PortKind::link, cable}, std::move(*device++));
-  }
 }
 
 void Node::power_off() {
@@ -105,7 +101,14 @@ void Node::power_off() {
 
 void Node::start() {
   if (const auto next = std::exchange(next_disk_, std::nullopt)) {
-    fs::remove_all(disk());
+    // Deleting gigabytes here would keep this machine silent for long enough to count as lost.
+    const Path discarded = inside("disks") / (station_.name + ".discarded");
+    discarding_ = {};
+    fs::rename(disk(), discarded);
+    discarding_ = std::jthread([discarded] {
+      std::error_code ignored;
+      fs::remove_all(discarded, ignored);
+    });
     if (fs::exists(*next)) fs::rename(*next, disk());
     fs::create_directories(disk());
   }

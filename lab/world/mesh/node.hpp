@@ -4,6 +4,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "lab/world/host/host.hpp"
 #include "lab/world/mesh/description.hpp"
@@ -76,6 +77,7 @@ class Node {
   Wire& wire_;
   const NodeOptions& options_;
   std::optional<Host> host_;
+  std::jthread discarding_;
   std::optional<Process> process_;  // After the host, so that it goes first.
   std::optional<Process> reloader_;
   std::optional<Instant> reload_at_;

@@ -10,10 +10,13 @@ namespace seawall::lab::world {
 
 class DelayLine {
  public:
+  static Instant nearest(Instant due, Duration step) {
+    return Instant((due.time_since_epoch() + step / 2) / step * step);
+  }
+
   /// The batch that leaves at the multiple of `step` nearest to `due`.
   Batch& at(Instant due, Duration step) {
-    const auto [slot, is_new] =
-        slots_.try_emplace(Instant((due.time_since_epoch() + step / 2) / step * step));
+    const auto [slot, is_new] = slots_.try_emplace(nearest(due, step));
     if (is_new && !spares_.empty()) {
       slot->second = std::move(spares_.back());
       spares_.pop_back();

@@ -14,7 +14,7 @@ namespace seawall::lab::world {
 class Departures {
  public:
   /// Nothing else may ship by `trunk`. All leave by that one end, so that they arrive in order.
-  explicit Departures(TrunkEnd& trunk) : trunk_(trunk) {}
+  Departures(TrunkEnd& trunk, int machines);
 
   void add(int machine, Port to, ByteView packet, Instant now, Duration delay);
   [[nodiscard]] Instant next_due() const { return next_due_; }
@@ -22,6 +22,7 @@ class Departures {
 
  private:
   TrunkEnd& trunk_;
+  const int stretch_;
   std::mutex shipping_;
   std::mutex mutex_;  // for the line, and never held during a system call
   DelayLine line_;    // tagged with their machine

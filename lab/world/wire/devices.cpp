@@ -16,10 +16,11 @@ constexpr size_t kMostFrameBytes = 1514;
 
 /// Without it the kernel would send each flow to the queue that last got one of its packets, and all are
 /// written to the first.
-UniqueFd load_queue_picker() {
+UniqueFd load_queue_picker(Framing framing) {
   constexpr std::int32_t kSpreader = 0x61c88647;
-  const auto load_word = [](std::int32_t offset) {
-    return bpf_insn{.code = BPF_LD | BPF_W | BPF_ABS, .imm = offset};
+  const auto load_word = [&](size_t offset) {
+    if (framing == Framing::ethernet) offset += sizeof(packet::EthernetHeader);
+    return bpf_insn{.code = BPF_LD | BPF_W | BPF_ABS, .imm = static_cast<std::int32_t>(offset)};
   };
   const auto program = std::to_array<bpf_insn>({
       {.code = BPF_ALU64 | BPF_MOV | BPF_X, .dst_reg = BPF_REG_6, .src_reg = BPF_REG_1},
@@ -40,12 +41,12 @@ UniqueFd load_queue_picker() {
 
 }  // namespace
 
-std::vector<UniqueFd> add_tun(const NetworkNamespace& network, const std::string& name, size_t queues) {
+std::vector<UniqueFd> add_device(const NetworkNamespace& network, const std::string& name, Framing framing,
+                                 size_t queues) {
   std::vector<UniqueFd> ends(queues);
-  for (UniqueFd& end : ends)
-    end = network.add_device(name, Framing::ip, queues > 1 ? Queues::many : Queues::one);
+  for (UniqueFd& end : ends) end = network.add_device(name, framing, queues > 1 ? Queues::many : Queues::one);
   if (queues > 1) {
-    const UniqueFd picker = load_queue_picker();
+    const UniqueFd picker = load_queue_picker(framing);
     const int fd = picker.get();
     check_errno(::ioctl(ends.front().get(), TUNSETSTEERINGEBPF, &fd), "spread a device over its queues");
   }

@@ -41,7 +41,8 @@ class Devices {
   std::vector<ByPort<Descriptor>> descriptors_;  // by queue
 };
 
-/// The far ends of a new TUN device, among which it deals what it sends by addresses and ports.
-std::vector<UniqueFd> add_tun(const NetworkNamespace& network, const std::string& name, size_t queues);
+/// The far ends of a new device, among which it deals what it sends by addresses and ports.
+std::vector<UniqueFd> add_device(const NetworkNamespace& network, const std::string& name, Framing framing,
+                                 size_t queues);
 
 }  // namespace seawall::lab::world

@@ -19,9 +19,10 @@ constexpr Duration kFloodStep = 1ms;
 constexpr size_t kStepsPerRound = 8;
 /// Flood that is later than this is given up, and counts against the run's validity.
 constexpr double kMostDebtS = 0.5;
-/// These bound how long clean packets wait behind the flood, and behind one busy device.
+/// These bound how long clean packets wait behind the flood, and behind one busy device. A turn can take some
+/// 2,000 packets from the trunk, and a device that gave fewer would overflow.
 constexpr int kMostFloodPerStep = 512;
-constexpr int kMostReadsPerTurn = 256;
+constexpr int kMostReadsPerTurn = 2048;
 constexpr size_t kMostUnwrittenBytes = 32 << 10;
 constexpr Duration kDelayStep = 500us;
 constexpr Port kTrunk{PortKind::routers, 1};
@@ -215,8 +216,9 @@ void Lane::make_flood(LinkIndex link, const Conditions& conditions, Debt& debt) 
   LinkTally& tally = setup_.forwarder.tally(link);
   double pps = 0;
   for (const FloodStream& stream : condition.flood) pps += stream.pps;
-  debt.packets += pps * to_seconds(now_ - std::exchange(debt.as_of, now_));
-  debt.packets = pps > 0 ? std::min(debt.packets, 1 + pps * kMostDebtS) : 0;
+  const double own_pps = pps * setup_.flood_share;
+  debt.packets += own_pps * to_seconds(now_ - std::exchange(debt.as_of, now_));
+  debt.packets = pps > 0 ? std::min(debt.packets, 1 + own_pps * kMostDebtS) : 0;
 
   const int count = static_cast<int>(std::min<double>(debt.packets, kMostFloodPerStep));
   for (int made = 0; made < count; ++made) {

@@ -24,6 +24,7 @@ class Lane final : Outlet {
     TrunkEnd* trunk = nullptr;  ///< To receive by. This and the next are null on a single machine.
     Departures* departures = nullptr;
     std::vector<LinkIndex> flooded_links;
+    double flood_share = 1;  ///< Of each of those links' flood. Other lanes make the rest.
     std::uint64_t seed = 0;
   };
 

@@ -15,6 +15,10 @@ constexpr double kPassesPerSecondPerLane = 18'000;
 /// An idle machine of a site sends and receives 400 packets a second. A lane that is not needed only adds
 /// wake-ups.
 constexpr double kSitesPerLane = 60;
+/// A site forwards on a thread for each queue of its devices.
+constexpr double kRpsPerSiteQueue = 15'000;
+/// Steering may bring this share of the clients to any site, however small.
+constexpr double kMostClientsAtASite = 0.2;
 
 double share_here(const Layout& layout, Role role) {
   const auto stations = layout.with_role(role);
@@ -55,8 +59,9 @@ size_t lanes_for(const Layout& layout) {
   for (const auto& attack : scenario.attacks) mpps += attack.mpps;
   const double flood_pps = std::min(mpps, scenario.sites.capacity_mpps) * 1e6 / layout.flood_scale;
   const double clients = layout.placement.is_witness() ? 1.0 / layout.placement.witnesses : 0;
-  const double passes =
-      clients + 2 * sites + 2 * share_here(layout, Role::gateway) + share_here(layout, Role::application);
+  const double site_traffic = sites > 0 ? std::max(sites, kMostClientsAtASite) : 0;
+  const double passes = clients + 2 * site_traffic + 2 * share_here(layout, Role::gateway) +
+                        share_here(layout, Role::application);
   const double wanted = sites * std::max(flood_pps / kFloodPpsPerLane,
                                          scenario.count_of(scenario::NodeKind::machine) / kSitesPerLane) +
                         passes * peak_rps(scenario) / layout.scale / kPassesPerSecondPerLane;
@@ -67,12 +72,15 @@ Wire::Wire(const Layout& layout, const traffic::Population& population, Taps tap
            const std::shared_ptr<const Conditions>& conditions)
     : layout_(layout),
       lane_count_(trunk.empty() ? lanes_for(layout) : trunk.size()),
+      site_queues_(std::clamp<size_t>(
+          std::ceil(kMostClientsAtASite * peak_rps(layout.scenario) / layout.scale / kRpsPerSiteQueue), 1,
+          lane_count_)),
       devices_(layout, lane_count_),
       forwarder_(layout, population, std::move(taps)),
       lane_of_site_(deal_evenly(local_capacities(layout), static_cast<int>(lane_count_))) {
   Random seeds(layout.scenario.seed + layout.placement.machine, "lanes");
   for (TrunkEnd* end : std::span(trunk).first(senders_for(trunk.size(), layout.placement.machines)))
-    departures_.emplace_back(*end);
+    departures_.emplace_back(*end, layout.placement.machines);
   for (size_t lane = 0; lane < lane_count_; ++lane) {
     Lane::Setup setup{.layout = layout, .devices = devices_, .forwarder = forwarder_, .seed = seeds()};
     if (!trunk.empty()) {
@@ -80,22 +88,26 @@ Wire::Wire(const Layout& layout, const traffic::Population& population, Taps tap
       setup.departures = &departures_[lane % departures_.size()];
     }
     for (const LinkIndex link : layout.links_on(layout.placement.machine)) {
-      if (std::cmp_equal(lane_of_site_[layout.topology.links[link].site], lane))
-        setup.flooded_links.push_back(link);
+      const size_t first_lane = lane_of_site_[layout.topology.links[link].site];
+      if ((lane + lane_count_ - first_lane) % lane_count_ < site_queues_) setup.flooded_links.push_back(link);
     }
+    setup.flood_share = 1.0 / site_queues_;
     lanes_.push_back(std::make_unique<Lane>(std::move(setup), conditions));
   }
 }
 
 Lane& Wire::lane_of(Port port, size_t queue) const {
   if (port.kind == PortKind::link)
-    return *lanes_[lane_of_site_[layout_.site_of(layout_.station_of(port.index))]];
+    return *lanes_[(lane_of_site_[layout_.site_of(layout_.station_of(port.index))] + queue) % lane_count_];
   return *lanes_[(port.index + queue) % lane_count_];
 }
 
 size_t Wire::queues_of(Port port) const {
-  const bool at_origin = port.kind == PortKind::station && layout_.stations()[port.index].origin >= 0;
-  return at_origin || port.kind == PortKind::clients ? lane_count_ : 1;
+  if (port.kind == PortKind::link) return site_queues_;
+  if (port.kind != PortKind::station) return port.kind == PortKind::clients ? lane_count_ : 1;
+  const Station& station = layout_.stations()[port.index];
+  if (station.role == Role::site) return site_queues_;
+  return station.origin >= 0 ? lane_count_ : 1;
 }
 
 void Wire::plug(Port port, UniqueFd device) {
@@ -103,7 +115,8 @@ void Wire::plug(Port port, UniqueFd device) {
 }
 
 void Wire::plug_new(Port port, const NetworkNamespace& network, const std::string& name) {
-  for (size_t queue = 0; UniqueFd & end : add_tun(network, name, queues_of(port))) {
+  const Framing framing = port.kind == PortKind::link ? Framing::ethernet : Framing::ip;
+  for (size_t queue = 0; UniqueFd & end : add_device(network, name, framing, queues_of(port))) {
     lane_of(port, queue).watch(port, devices_.plug(port, queue, std::move(end)));
     ++queue;
   }

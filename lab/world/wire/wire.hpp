@@ -19,7 +19,8 @@ class Wire {
 
   /// These four are for one thread.
   void plug(Port port, UniqueFd device);
-  /// Makes a TUN device and plugs it in. One that may carry much of the load has a queue for each lane.
+  /// Makes a device and plugs it in. One that may carry much of the load has several queues, each with a
+  /// lane.
   void plug_new(Port port, const NetworkNamespace& network, const std::string& name);
   void unplug(Port port);
   void publish(const std::shared_ptr<const Conditions>& conditions);
@@ -42,6 +43,7 @@ class Wire {
 
   const Layout& layout_;
   const size_t lane_count_;
+  const size_t site_queues_;
   Devices devices_;
   Forwarder forwarder_;
   std::vector<int> lane_of_site_;
