@@ -261,6 +261,16 @@ def test_a_restart_ends_an_open_grpc_stream_and_keeps_its_channel(channel):
     assert rpc.unary_unary("/Payments/Pay")(b"1", timeout=30) == b"paid 1" and connections() == before
 
 
+def test_a_restart_waits_for_a_keyed_call_whose_metadata_has_come(channel):
+    mesh, key = start(), [("idempotency-key", "pay")]
+    rpc = channel()
+    call = rpc.unary_unary("/Payments/Pay")
+    first = call.future(b"in steps", metadata=key, timeout=60)
+    first.initial_metadata()
+    mesh.must("restart a1")
+    assert (first.result(), call(b"in steps", metadata=key, timeout=60), rpc_runs()["pay"]) == (b"paid in steps",) * 2 + (1,)
+
+
 @pytest.mark.parametrize("kind", ["resets", "continuations", "pings", "settings", "windows"])
 def test_clean_clients_stay_on_time_beside_a_flood_of_frames(kind):
     mesh, seconds = start(), 8

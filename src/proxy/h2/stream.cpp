@@ -5,8 +5,6 @@ namespace {
 
 /// For the rest of a request that has its answer. Some clients take a reset for a failure, whatever its code.
 constexpr Duration kLinger = 10s;
-/// Any gRPC call may be a stream. One that is younger, or has a key, is taken to have an end.
-constexpr Duration kLongestCall = 5s;
 
 }  // namespace
 
@@ -80,13 +78,6 @@ void H2Stream::sweep(Instant now, bool is_exempt) {
   if (is_done_ && channel_->has_connection_moved()) moved_ = now;
   stall_ = now - moved_;
   if (is_done_ && stall_ >= kClientPatience) channel_->abort();
-}
-
-bool H2Stream::is_endless() {
-  if (!exchange_) return false;
-  const Duration longest = exchange_->is_keyed() ? context_.application_timeout : kLongestCall;
-  if (Clock::now() - request_.began() < longest) return false;
-  return !exchange_->holds_drain() || (request_.is_stream() && !request_.is_whole());
 }
 
 }  // namespace seawall::proxy

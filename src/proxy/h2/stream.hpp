@@ -33,8 +33,7 @@ class H2Stream {
   std::optional<Exchange::Phase> phase() {
     return exchange_ ? std::optional(exchange_->phase()) : std::nullopt;
   }
-  /// Whether it is a stream of messages that has run for a while, and may never end.
-  bool is_endless();
+  bool is_endless() { return exchange_ && !exchange_->holds_drain(); }
   [[nodiscard]] bool was_answered() const { return was_answered_; }
   [[nodiscard]] bool moves_on() const { return reply_.moves_on(); }
 

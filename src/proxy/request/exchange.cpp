@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kLongWait = 250ms;
 /// A host's refusal that comes within this leaves time to try another.
 constexpr Duration kEarlyRefusal = 600ms;
+/// Any gRPC call may be a stream. One that is younger, or has a key, is taken to have an end.
+constexpr Duration kLongestCall = 5s;
 constexpr size_t kFewWebSockets = 8;
 /// To the applications of one origin.
 constexpr int kMostResends = 3;
@@ -75,6 +77,13 @@ void Exchange::log(Next next) {
 Exchange::Phase Exchange::phase() {
   if (reply_.status() == 0) return request_.is_whole() ? Phase::waiting : Phase::reading;
   return reply_.is_open_ended() ? Phase::streaming : Phase::answering;
+}
+
+bool Exchange::holds_drain() {
+  const Duration longest = keyed_ ? context_.application_timeout : kLongestCall;
+  if (waits_for_reader() || (is_call_ && Clock::now() - request_.began() < longest)) return true;
+  if (request_.is_stream() && !request_.is_whole()) return false;
+  return phase() != Phase::streaming || !reply_.is_endless();
 }
 
 void Exchange::count() {
@@ -151,12 +160,12 @@ Task<std::optional<Trouble>> Exchange::read_request() {
     request_.head().fields.push_back({std::string(kRequestIdField), std::string(reply_.request_id.text())});
   }
   if (const auto trouble = check_host()) co_return trouble;
-  const bool is_call = service_->application_http2 && is_grpc(request_.head());
+  is_call_ = service_->application_http2 && is_grpc(request_.head());
   // A key stands for the whole request, so such a call is not sent in parts. And its retry needs the outcome,
   // where a server that knew the deadline would store DEADLINE_EXCEEDED while its handler ran on.
-  const bool is_keyed_call = is_call && service_->keys.has_key(request_.head());
+  const bool is_keyed_call = is_call_ && service_->keys.has_key(request_.head());
   if (is_keyed_call) request_.head().remove("grpc-timeout");
-  co_return co_await request_.read_start_of_body(is_call && !is_keyed_call);
+  co_return co_await request_.read_start_of_body(is_call_ && !is_keyed_call);
 }
 
 Task<> Exchange::await_turn() {

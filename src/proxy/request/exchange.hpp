@@ -28,12 +28,9 @@ class Exchange final : Relay::Policy {
   void make_last() { reply_.end_with(reply_.next().value_or(Ending::finished)); }
   [[nodiscard]] bool waits_for_reader() const { return reply_.is_blocked(); }
   /// Whether a drain should wait for it. An event stream always has bytes on their way, and never ends.
-  [[nodiscard]] bool holds_drain() {
-    return phase() != Phase::streaming || !reply_.is_endless() || waits_for_reader();
-  }
+  [[nodiscard]] bool holds_drain();
   [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
   [[nodiscard]] bool was_refused_for_room() const { return refusal_ && is_for_room(*refusal_); }
-  [[nodiscard]] bool is_keyed() const { return keyed_; }
   /// Whether the silent host of a detour may yet run it, whatever its client has been told.
   [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
   /// Whether a refusal would have closed the connection, but for the requests behind it.
@@ -87,6 +84,7 @@ class Exchange final : Relay::Policy {
   bool held_back_ = false;
   std::optional<std::uint64_t> refused_by_;  // the host of its first detour
   bool has_bad_key_ = false;
+  bool is_call_ = false;  // of gRPC
   int refused_streams_ = 0;
   bool is_in_doubt_ = false;   // a silent host may yet run it, so no refusal can say that it will not run
   bool keyed_ = false;         // until the application declines

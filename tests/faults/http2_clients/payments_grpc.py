@@ -22,6 +22,9 @@ def pay(request, context):
         context.send_initial_metadata([("from", request.decode())])
         context.set_trailing_metadata([("by", request.decode())])
         return request
+    if request == b"in steps":
+        context.send_initial_metadata([("step", "1")])
+        time.sleep(8)
     time.sleep(3 if request == b"slowly" else 0.03)
     context.set_trailing_metadata([("receipt", str(time.time_ns()))])
     return b"paid " + request
