@@ -88,7 +88,7 @@ def test_connections_are_kept_in_whatever_state_they_rest():
     require(old.ask(key="first").status == 200 and deaf.ask().status == 200, "a request failed")
     context, silent.tls = silent.tls, None
     silent.connect()
-    drop("client", f"ip daddr {deaf.source}")
+    drop("client", f"{'ip6' if ':' in deaf.source else 'ip'} daddr {deaf.source}")
     deaf.sock.sendall(request_bytes(key="unheard"))
     require(until(lambda: mesh.runs("unheard"), 10), "the request did not run")
 
