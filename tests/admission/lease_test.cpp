@@ -4,6 +4,7 @@
 
 #include "admission/inheritance.hpp"
 #include "governor.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -232,6 +233,8 @@ TEST(Leases, TheFirstWitnessToAnswerEndsTheLeaseOfAGatewayWhoseClocksAllStoodSti
   EXPECT_LE(origin.share(0).total() + origin.share(1).total(), kCap);
   origin.run_for(4s);
   EXPECT_EQ(origin.share(0).total(), kCap / 2);
+  test::OpenBug bug("until a witness has answered, nothing tells it that time has passed");
+  bug.expect_at_most("the fullest second", origin.fullest_second, kCap, 1.15 * kCap);
 }
 
 TEST(Leases, AGatewayThatIsCutOffGainsNoLeaseByDeletingTheNodesThatItMisses) {
