@@ -62,3 +62,6 @@ At 1:500 the fault itself costs 10 or 11 s: 3 until sites reset the clients, and
 Half of those are first requests on new connections that go to a distant origin. The two origins with both gateways stay 91% full while the heir is at 75%, since connections last for minutes.
 
 The first version's run had two resets that nobody traced. In a later run at 1:500, all 1,424 resets came within 3 s of the sites' verdict, on connections that were older than the fault.
+
+At 1:250 that tail is gone: 0.45% were late in one run, and the fault cost 6 or 7 s on three seeds. The gateway's return costs 2 or 3 s more, since its heir lets go at once and the share must then cool for 2 s.
+The heir could vouch that it has let go, but the new run's own wait of 1.75 s would remain. Handing the share back in steps, as clients return, should end that. It is not built.

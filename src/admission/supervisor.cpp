@@ -168,6 +168,10 @@ void Supervisor::share_histories(Orders& orders, Instant now) {
   }
 }
 
+void Supervisor::spare(ShardIndex shard, std::uint64_t connection, Instant until) {
+  sockets_.spare(connection << kShardBits | shard, until);
+}
+
 void Supervisor::on_shard_exit(ShardIndex shard) {
   counts_.remove(shard);
   openings_.erase(shard);

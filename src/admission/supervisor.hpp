@@ -54,9 +54,7 @@ class Supervisor {
 
   void handle_summary(ShardIndex shard, const Summary& summary, Instant now);
   /// That connection is not evicted before then.
-  void spare(ShardIndex shard, std::uint64_t connection, Instant until) {
-    sockets_.spare(connection << 8 * sizeof shard | shard, until);
-  }
+  void spare(ShardIndex shard, std::uint64_t connection, Instant until);
   /// Call it before a successor starts, and after taking permits for the requests that it has left unread.
   void on_shard_exit(ShardIndex shard);
   void handle_report(NodeId from, const Report& report, Instant now);
