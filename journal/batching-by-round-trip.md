@@ -73,6 +73,9 @@ Each pair ran at the same time on the same cores, at 3,000 requests/s, where fix
 The shorter turn costs the deciding voter 3% of a core, whatever the rate. In the benchmark only one origin has clients, so two voters sync less. Where every origin has some, a voter that decides for any of them
 syncs as often as before, and the gain is only in batches and datagrams, of which about half are left. That was not measured.
 
+At 6,000 requests/s on one core, the median wait beyond the claim went from 16 to 19 ms to 12, in single runs. But at 70% of the peak, with 16 sites and other benchmarks on the same disk, p99 was still 46 to 66 ms.
+We did not find out how much of that is the disk.
+
 The price is that an answer reaches two of its voters up to 40 ms later. If its gateway dies just then, only the deciding voter has it.
 
 ## The roofline
