@@ -181,12 +181,12 @@ Validity validity_of(const std::vector<CertifiedKey>& keys) {
   constexpr std::time_t kLongestNotice = std::time_t{14} * 86400;
   Validity first{kNever, kNever};
   const auto expiry = [](const Certificate& one) { return to_time(X509_get0_notAfter(one.get())); };
-  const auto count = [&](const Certificate& one) {
-    const std::time_t life = expiry(one) - to_time(X509_get0_notBefore(one.get()));
-    first.expiry = std::min(first.expiry, expiry(one));
-    first.overdue = std::min(first.overdue, expiry(one) - std::min(life / 4, kLongestNotice));
-  };
   for (const CertifiedKey& pair : keys) {
+    const std::time_t life = expiry(pair.certificate) - to_time(X509_get0_notBefore(pair.certificate.get()));
+    const auto count = [&](const Certificate& one) {
+      first.expiry = std::min(first.expiry, expiry(one));
+      first.overdue = std::min(first.overdue, expiry(one) - std::min(life / 4, kLongestNotice));
+    };
     count(pair.certificate);
     for (const Certificate& issuer : pair.issuers) {
       const bool is_outlived = std::ranges::any_of(pair.issuers, [&](const Certificate& other) {

@@ -36,7 +36,7 @@ std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem,
 
 struct Validity {
   std::time_t expiry;
-  /// By then a renewal should have come: a quarter of its life before its expiry, or 14 days if that is less.
+  /// Earlier by a quarter of the life of the server's own certificate, and by 14 days at most.
   std::time_t overdue;
 };
 /// The first of a server's certificates and their issuers. An authority with several lasts as long as the
