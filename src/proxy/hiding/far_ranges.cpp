@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "proxy/http/request_id.hpp"
+
 namespace seawall::proxy {
 
 std::shared_ptr<SearchedFile> FarRanges::file_for(const Hider& hider, const Viewer& viewer) {
@@ -12,7 +14,7 @@ std::shared_ptr<SearchedFile> FarRanges::file_for(const Hider& hider, const View
   for (const IpAddress& address : hider.hidden()) absl::StrAppend(&key, address.to_string(), " ");
   for (const IpAddress& address : viewer.also_hidden) absl::StrAppend(&key, address.to_string(), " ");
   for (const Field& field : viewer.request.fields) {
-    if (!field.is("Range") && !field.is("If-Range"))
+    if (!field.is("Range") && !field.is("If-Range") && !field.is(kRequestIdField))
       absl::StrAppend(&key, "\n", field.name, ":", field.value);
   }
   const auto found = std::ranges::find_if(files_, [&](const auto& entry) { return entry.first == key; });
