@@ -14,6 +14,10 @@ A busy source may now make up for up to 40 s of what it usually has. That gives 
 | Failed, of merchants' and of others' requests | Before | With arrears |
 | --- | --- | --- |
 | `site-power-off-later`, seed 507 | 5.4%, 2.7% | 3.6%, 3.2% |
+| The same, seed 510, on busier cores | Not run | 13%, 6.0% |
+| `all-restart-later`, seed 510, likewise | Not run | 16%, 21% |
+
+So steady merchants can still do worse when a site dies. We did not trace whether more of them than of the others were behind that site.
 
 Arrears count only beyond 4 s of the usual rate. Otherwise each request of a steady source would make up for the gap before it, and its allowance would double.
 After a restart of every gateway, the rates from their disks counted as too young to excuse a retry. They now count as settled.
