@@ -3,6 +3,19 @@
 `scenarios/full-size.toml` at `--scale 1 --flood-scale 100` is 300,000 keyed requests a second over 4 million connections. The best run before this entry
 carried a fifth of that, with no flood and no fault.
 
+**The goal is missed.** With 30 gateways in place of 15, the mesh carried the full load through four faults, 91.5% on time. Under the flood it was about 76%.
+Each row is one run on seed 1, on 8-core AMD EPYC virtual machines that share their hosts with others.
+
+| Machines | Requests/s | Gateways | Flood | Result |
+| --- | --- | --- | --- | --- |
+| 10 | 60,000 | 3 | Yes | 35 to 52% on time, with full gateways. Stopped |
+| 34 | 150,000 | 15 | Yes | Valid, 86.2% on time. Promises 2, 3 and 5 broken |
+| 62 | 300,000 | 30 | Yes | 35 to 70%. Stopped |
+| 78 | 300,000 | 30 | Yes | Void |
+| 70 | 300,000 | 30 | No | Collapsed to 16%. Stopped |
+| 68 | 300,000 | 30 | No | Valid, 91.5% on time. Promises 2, 3 and 5 broken |
+| 68 | 300,000 | 30 | Yes | Ran to its end at about 76%. Not judged |
+
 ## One machine is full at 40,000 a second
 
 On an idle 32-core virtual machine, `quiet.toml` with 6 sites, 3 gateways, 40,000 requests a second and 520,000 connections left 1.3 cores idle: gateways 11.3, sites 4.1,
@@ -53,17 +66,90 @@ with no refusal and 3.1 to 4.4 cores each. But only 86% were on time before the 
 
 The same question goes to 78 machines, with 44 for clients and sites, and half as many datagrams between each pair.
 
-That run was void from its first second. The 1,760 writers of rule changes had used up the operator's connections, so the lab's own command to start steering was refused. It did show that
+That run was void from its first second. The 1,760 writers of rule changes had used up the operator's connections, so the lab's own command to start steering was refused,
+and another machine was ready 4 s late. It did show that
 more machines do not buy idle cores under a flood: nudges rose to 4.3 million a second, the lab's sockets overflowed, and sites lost their leases.
 
 So the next run leaves the flood out, and asks **whether the full load and the faults alone are carried**, on 70 machines.
 
 ## Nudges collapse the mesh
 
-Without any flood, that run was 92 to 95% on time for 20 s, and then fell to 16% and stayed there. The network between the machines was sound: its round trips were at most 155 ms.
+Without any flood, that run was 84 to 95% on time for 20 s, and then fell to 16% and stayed there. The network between the machines was sound: its round trips were at most 155 ms.
 
 One or two machines that had cores stolen began to lose packets. Gateways nudged those sites' clients through all other sites, which filled more machines, whose clients were then nudged too.
 At the end 3.8 million of 4 million connections were doubted, and gateways sent 8.2 million nudges and 3.3 million probes a second, beside 2.2 million other packets.
 The only limit had been 10 packets a second for each connection. Small runs cannot show this, since at 1:1000 that is a thousandth of the packets on the same cores.
 
-The rate is now congestion controlled, in `HelpRate`. The next run asks the same question again.
+The rate is now congestion controlled, in `HelpRate`. It costs a little where the network is sound, since it must first rise.
+In the model of one shard with 22,000 connections, 99.4% are answered behind links that lose 85%, where 99.6% were. At 93% loss it is 91.7% against 93.0%.
+
+Two changes to the lab went in with it. A lane now reads up to 2,048 packets from a device in a turn, not 256, since sites' devices had overflowed. And the lab weighs as much as three nodes
+where a machine has few. I did not measure the three apart.
+
+## The full load, with faults
+
+```sh
+seawall-lab node scenarios/full-size-faults.toml --out run-$I --machine $I --machines $ALL --start $T --scale 1 \
+  --set origins.gateways=10 --settings shards.toml --place clients+sites=34,gateways=30,applications=3,controllers=1
+```
+
+`shards.toml` sets `gateway.max_connections = 500000`, which gives 6 shards in place of 11. Leave 145 s before `$T`. I started four machines more than needed, and left out those that had the most CPU stolen.
+
+The run was valid, at 296,851 requests a second. It was 91.5% on time and answered 98.95%, with waits of 391 ms at the median, 15.8 s at p99 and 39.3 s at p99.9.
+The lab gives p99 for each second, and p99.9 only for the whole run.
+
+| Seconds | Event | On time | p99 in the median second | In the worst |
+| --- | --- | --- | --- | --- |
+| 0 to 25 | None | 97.1% | 1.2 s | 4.5 s |
+| 25 to 60 | Routes shift 15% | 95.1% | 3.0 s | 21 s |
+| 60 to 115 | The busiest site loses power for 45 s | 85.7% | 24 s | 33 s |
+| 115 to 145 | A gateway loses power and its disk | 94.9% | 2.6 s | 9.0 s |
+| 145 to 170 | The leading controller is killed | 95.5% | 1.8 s | 6.4 s |
+
+| | Gateways | Sites | Controllers | Wire | Clients | Applications |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cores | 116 | 43 | 1.3 | 51 | 22 | 6.3 |
+| µs a request | 391 | 144 | 4 | 171 | 75 | 21 |
+
+Measured from outside, with the tunnels and the host's own work, the median machine was 71 to 72% busy and the busiest, a gateway's, 91 to 98%.
+
+| Promise | Result |
+| --- | --- |
+| 1 and 4 | Kept, in 63 million and 457 million cases |
+| 2 | 8 writes waited up to 50 s for their acknowledgement. That is one machine's writers, so its own backlog is the likely cause |
+| 3 | 701,504 needless refusals, 191,748 long waits and 459 others. Most refusals were of SYNs, while sites were short of CPU |
+| 5 | 1,067 hangs and late resets. Of 1,581,232 connections that moved, 587 were lost |
+
+The examples of hangs all come from the one network that has 11% of the clients. Its site was short of CPU five times with four forwarding threads, and I did not find out why.
+Three other sites that were short of CPU had 3 to 4.4 cores stolen at the time. Three more, on one machine, lost their leases for about 35 s.
+
+## The full load, with the flood
+
+The same machines then played `full-size.toml`, with `--flood-scale 100`. The mesh did not collapse: nudges stayed near a million a second, and the gateways passed on 77 million requests in the first 270 s, with the opening ones.
+By the progress lines of 13 of the 34 machines with clients, 72 to 78% were on time: 65 to 75% as the flood began, 85% from 65 to 110 s, and about 72% after the site's loss.
+Gateways took 123 cores. From outside, the median machine was 78% busy and the busiest 96%.
+
+**It was not judged.** Three minutes after the end, one machine still waited for five connections, and my allowance of machine time was spent.
+
+The planner itself forecast 9 to 16% of misses from 47 s on. At this weight, clients fill links, and their retransmissions fill them further. The model leaves retransmissions out of a link's load, and gives 96.2% and 96.6% on seeds 1 and 2.
+
+## What did not help
+
+| Idea | Result |
+| --- | --- |
+| [Fewer nudges on a way that loses less](../experiments/thin_nudges/README.md) | In the model, 20% fewer packets at 40% loss and 25% at 70%. At 85% loss 99.3% were answered, against 99.6% |
+| 44 machines for sites, not 28 | Each was nearly as busy. A site's threads and the tunnels cost much the same however little they carry |
+| The lab weighing as much as one node | Its lanes then waited for a core longer than they ran |
+| Choosing machines by a test of their speed | It did not foretell which would have cores stolen. Measuring the theft did little better, since it moves within minutes |
+
+`StallWatch::sweep` was 3.3% of a full gateway's machine, and now walks lists of the troubled flows only. I did not measure that gain by itself.
+Orphan files, spent ports and copies of certificates were not among the first 50 entries of a gateway's profile, and socket memory took 0.3%.
+
+## What is left
+
+- **A gateway must cost about half as much.** Fifteen on 8-core machines have about 5.5 cores each, or 220 µs a request with one of them lost. The goal of 66 cores asks the same. Each took 364 to 391 µs at 10,000 requests a second.
+- **The ledger wrote 1.65 KB a key at each origin.** Fifteen gateways would each write 32 GB in the run. No run was long enough to show disks or memory levelling off.
+- **A site that is short of CPU is not relieved.** It refused up to 99% of SYNs for minutes, and steering does not know.
+- Seed 2, `sites.machines=2` and power cuts of whole machines were not run.
+
+At these costs, a million requests a second would take 390 cores at gateways and 144 at sites. A mesh has at most 32 gateways, so each would need 16 cores or more, and would write 9 GB a minute.
