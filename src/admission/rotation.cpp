@@ -5,14 +5,17 @@ namespace {
 
 struct Level {
   int bits;
-  double free_strangers;  ///< In kRecentS.
   double free_bans;
 };
-constexpr Level kSite{48, 16, 2};
-constexpr Level kProvider{32, 64, 8};
+constexpr Level kSite{48, 2};
+constexpr Level kProvider{32, 8};
 
-/// Of a network's usual strangers, times the growth in all other networks.
+constexpr double kFewStrangers = 4;
+/// Of a provider's usual strangers, times the growth in all other networks.
 constexpr double kSurge = 4;
+/// On top of that, in kRecentS.
+constexpr double kFreeStrangers = 32;
+constexpr size_t kMostCounted = 1U << 18;
 constexpr Duration kPoolingLasts = 1min;
 /// Until this age the table believes all that it sees while there is room.
 constexpr double kTrustingAgeS = 30;
@@ -39,19 +42,20 @@ void Rotations::count(RotationEntry& entry, double credit) const {
 }
 
 void Rotations::record_stranger(const IpAddress& client, Instant now) {
+  RotationEntry& site = place(source_of(client, kSite.bits).value, now);
+  if (++site.strangers > kFewStrangers) site.pooled_until = now + kPoolingLasts;
+  if (now < site.pooled_until) return;  // One /48 says nothing of its provider.
+
   const double credit = header_->is_full ? 0 : 1;
   const RotationEntry all = read(kAll, now);
-  for (const Level& level : {kSite, kProvider}) {
-    RotationEntry& entry = place(source_of(client, level.bits).value, now);
-    const double expected = usual(entry.history);
-    const double others_growth =
-        (all.recent.asked - entry.recent.asked) / (std::max(usual(all.history) - expected, 0.0) + kFree);
-    count(entry, credit);
-    if (entry.recent.asked > kSurge * std::max(others_growth, 1.0) * expected + level.free_strangers)
-      entry.pooled_until = now + kPoolingLasts;
-    if (now < entry.pooled_until) return;  // One /48 says nothing of its provider.
-  }
-  count(place(kAll, now), credit);
+  RotationEntry& provider = place(source_of(client, kProvider.bits).value, now);
+  const double expected = usual(provider.history);
+  const double others_growth =
+      (all.recent.asked - provider.recent.asked) / (std::max(usual(all.history) - expected, 0.0) + kFree);
+  count(provider, credit);
+  if (provider.recent.asked > kSurge * std::max(others_growth, 1.0) * expected + kFreeStrangers)
+    provider.pooled_until = now + kPoolingLasts;
+  if (now >= provider.pooled_until) count(place(kAll, now), credit);
 }
 
 void Rotations::record_ban(SourceId source, Instant now) {
@@ -69,7 +73,7 @@ void Rotations::keep_pooled(SourceId pool, Instant now) {
 
 void RotationWatch::on_opened(const IpAddress& client, Instant now) {
   if (client.is_v4()) return;
-  if (to_seconds(now - counted_since_) > kRecentS) {
+  if (to_seconds(now - counted_since_) > SourceEntry::kHistoryS || counted_.size() > kMostCounted) {
     counted_ = {};
     counted_since_ = now;
   }

@@ -1,7 +1,7 @@
-// Finds the IPv6 networks in which somebody keeps taking new addresses. Anyone can have a /48 or a /32, and
-// each of its /64s would pass for a new customer. So while a network brings far more strangers than it
-// usually does, or draws one ban after another, they are pooled: all count as one source, like the clients
-// behind a NAT.
+// Finds the IPv6 networks in which somebody may keep taking new addresses. Anyone can have a /48 or a /32,
+// and each of its /64s would pass for a new customer. So such a network's strangers are pooled: all count as
+// one source, like the clients behind a NAT. That holds for a /48 with more than a few, for a /32 with far
+// more than it usually has, and for either once it has drawn one ban after another.
 //
 // A stranger is a /64 with no history. Those that have one stay sources of their own.
 #pragma once
@@ -12,18 +12,22 @@
 
 namespace seawall::admission {
 
-/// Its requests are the strangers that have connected from one network.
+/// One network. The requests of a /32 are the strangers that have connected from it.
 struct RotationEntry : HistoryEntry {
   static constexpr double kHistoryS = 600;
 
   Instant pooled_until;
+  // These fade as a source's history does:
+  float strangers = 0;
   float bans = 0;
 
   void fade(float age_s, float /*fast*/, float /*past*/) {
-    bans *= std::exp(-age_s / static_cast<float>(SourceEntry::kHistoryS));
+    const float kept = std::exp(-age_s / static_cast<float>(SourceEntry::kHistoryS));
+    strangers *= kept;
+    bans *= kept;
   }
   [[nodiscard]] std::pair<bool, float> notability(Instant now) const {
-    return {now < pooled_until, recent.asked + history + kFree * bans};
+    return {now < pooled_until, strangers + history + kFree * bans};
   }
 };
 
@@ -33,7 +37,7 @@ class Rotations : public HistoryTable<RotationEntry> {
 
   /// The widest pooled network that holds this client, be it a stranger or not.
   [[nodiscard]] std::optional<SourceId> pool_around(const IpAddress& client, Instant now) const;
-  /// Call it once for each stranger that connects within a few seconds.
+  /// Call it once for each stranger that connects within a few minutes.
   void record_stranger(const IpAddress& client, Instant now);
   void record_ban(SourceId source, Instant now);
   /// The pool is still misbehaving, though it may bring no new addresses.

@@ -74,6 +74,13 @@ TEST_F(Rotating, PoolsTheStrangersOfThatNetworkAloneAndForAWhile) {
   EXPECT_EQ(source_for("3fff:2:3::1"), "3fff:2:3::/64");
 }
 
+TEST_F(Rotating, SlowlyAndSteadilyWithinA48NeverBecomesUsual) {
+  for (int step = 0; step < 200; ++step, now += 10s) {
+    tick("3fff:1:2::/48", 1);
+    if (step > 8) ASSERT_EQ(source_for("3fff:1:2:4::1"), "3fff:1:2::/48");
+  }
+}
+
 TEST_F(Rotating, IsNotOneAddressThatConnectsOften) {
   for (int step = 0; step < 300; ++step) tick("3fff:1:2:3::/64", 100);
   EXPECT_EQ(source_for("3fff:1:2:4::1"), "3fff:1:2:4::/64");
