@@ -36,6 +36,16 @@ sure from them. The others were judged by where `perf` put its samples.
 | That mark in the line already read, and an early read to overlap two misses | 1.9 | The misses did not overlap, against our guess |
 | All tiers within a /32 in one line, with a line for each /48 once that is crowded | 1.5 | One miss in the sieve, and one in the names for the 13% that are blocked |
 
+Even the last row is not sure. In the same run SYNs alone took 315 ns against 108, and `perf` had twice as many samples in IPv6 as in IPv4.
+
+IPv4 before and after, by `bench-filter programs` in turns, at a load of 80 to 150 and with 96-byte slots in both. The noise is several times the 3% that was to be shown.
+
+| ns a frame | Before | After |
+| --- | --- | --- |
+| The mission's mix | 152, 201, 171, 188 | 205, 202, 183, 181 |
+| The kernel's trie and hash map in the same runs, whose code did not change | 903, 1,227, 1,201, 1,339 | 1,188, 1,207, 1,194, 1,153 |
+| SYNs, without rules | 100, 80, 89, 97 | 92, 97, 94, 97 |
+
 ## The verifier
 
 Linux 7.3 loaded every version, and 6.1 refused two. It allows 512 bytes of stack over all the calls under way, each rounded up to 32, and the first version needed 608.
