@@ -150,7 +150,6 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
   request.is_in_flood = weight < kFlooder && watch_for_flood(request, now);
   count_demand(request, weight, 1);
   summary_.guests += request.guest ? 1 : 0;
-  summary_.bots += request.is_from_bot ? 1 : 0;
 
   const Strain::Relief relief = strain_.relieve(lag, weight);
   counters_.moved += relief.close ? 1 : 0;

@@ -155,7 +155,7 @@ Sources::Judgement Sources::judge(SourceId id, const Usage& unreported, Instant 
                    .has_past = kBeyondAnyPast * expected > entry.recent.asked,
                    .is_pressing = entry.pressing_since != Instant() && now - entry.pressing_since > kSettling,
                    .is_limited = entry.is_limited()};
-  judged.gave_way = judged.standing < Standing::occasional &&
+  judged.gave_way = judged.weight < kHeavy && judged.standing < Standing::occasional &&
                     entry.lately.refused - entry.lately.excused > std::max(entry.lately.served, 0.5F);
   if (judged.weight == 0) return judged;
   // They get no more than the address would have had without its bot.

@@ -102,9 +102,10 @@ class Sources : public HistoryTable<SourceEntry> {
     /// For a request that is not odd, from a source whose heavy ones mostly are. It is judged with its like
     /// alone.
     Weight of_neighbours = kFlooder;
-    bool is_earned = false;    ///< It is light only by the draw.
-    bool has_past = false;     ///< Its history is not negligible beside what it asks now.
-    bool gave_way = false;     ///< It has no history, and most of its requests have been refused as heavy.
+    bool is_earned = false;  ///< It is light only by the draw.
+    bool has_past = false;   ///< Its history is not negligible beside what it asks now.
+    bool gave_way =
+        false;  ///< It is quiet and has no history, and most of its requests have been refused as heavy.
     bool is_pressing = false;  ///< As in SourceEntry.
     bool is_limited = false;
   };

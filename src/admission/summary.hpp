@@ -36,7 +36,6 @@ struct Summary {
   std::int32_t first_requests = 0;  ///< Light ones.
   std::uint32_t detours = 0;
   std::uint32_t guests = 0;
-  std::uint32_t bots = 0;       ///< As in Request::is_from_bot.
   double opening = 1;           ///< How far its CPU lets the door be open.
   bool sheds = false;           ///< It is short of CPU for the heaviest sources.
   bool holds_regulars = false;  ///< As in Strain.

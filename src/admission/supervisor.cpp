@@ -97,7 +97,6 @@ void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instan
   if (summary.holds_regulars) regulars_held_until_ = now + 5 * kTickPeriod;
   since_tick_.detours += summary.detours;
   since_tick_.guests += summary.guests;
-  since_tick_.bots += summary.bots;
   for (const auto& [source, usage] : summary.usage) {
     gossip_.add(source, usage.requests);
     if (usage.requests.refused > 0) short_until_ = now + kShortageLasts;
@@ -206,7 +205,6 @@ Tick Supervisor::measure(Duration elapsed) {
   later_requests_.value = std::min(later_requests_.value, share_.total() / kBusyLoad);
   detours_.add(counts.detours / seconds, elapsed);
   guests_.add(counts.guests / seconds, elapsed);
-  bots_.add(counts.bots / seconds, elapsed);
   closings_.add(sockets_.take_closed() / seconds, elapsed);
   settled_connections_.add(sockets_.count(), elapsed);
 
@@ -450,7 +448,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
     orders.allowance.overloaded = now - excess_began_ > 1s;
     orders.allowance.swamped = loads.mesh.demand.below(kHeavy) > kSwampingLoad * loads.mesh.home;
   }
-  if (has_flooders || bots_.value > share_.total() / 2.0)
+  if (has_flooders)
     orders.allowance.headroom_from = std::clamp(orders.allowance.excess_from(), kHeavy, kChurner);
   return orders;
 }

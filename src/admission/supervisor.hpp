@@ -149,7 +149,6 @@ class Supervisor {
   Average later_requests_{1.5};
   Average detours_;
   Average guests_;
-  Average bots_;
   Average need_{2};
   Average closings_{0.5};
   Average settled_connections_{60};

@@ -65,8 +65,8 @@ Weight Weigher::weigh(Request& request, const Allowance& allowance, Random& rand
     if (of_traits != kNewcomer || allowance.swamped) weight = std::max(weight, of_traits);
   }
   if (judged.is_pressing && weight < kHeavy && !judged.is_earned) ++usage.requests.spared;
-  // A busy pool that is mostly served makes good use of its connections, whatever it looks like.
-  const bool wastes_socket = request.is_from_bot && (judged.weight < kHeavy || judged.gave_way);
+  // A busy pool may be a new merchant's. If it lost its connections, it would become a churner.
+  const bool wastes_socket = request.is_from_bot && judged.weight < kHeavy;
   request.loses_connection =
       (judged.is_limited && weight >= kHeavy) || (allowance.short_of_connections && wastes_socket);
   return weight;
