@@ -120,7 +120,7 @@ Measured from outside, with the tunnels and the host's own work, the median mach
 | 3 | 701,504 needless refusals, 191,748 long waits and 459 others. Most refusals were of SYNs, while sites were short of CPU |
 | 5 | 1,067 hangs and late resets. Of 1,581,232 connections that moved, 587 were lost |
 
-The examples of hangs all come from the one network that has 11% of the clients. Its site was short of CPU five times with four forwarding threads, and I did not find out why.
+The examples of hangs all come from the one network that has 11% of the clients. Its site was short of CPU five times with four forwarding threads, for the reasons [below](#why-the-busiest-site-refused-syns).
 Three other sites that were short of CPU had 3 to 4.4 cores stolen at the time. Three more, on one machine, lost their leases for about 35 s.
 
 ## The full load, with the flood
@@ -132,6 +132,76 @@ Gateways took 123 cores. From outside, the median machine was 78% busy and the b
 **It was not judged.** Three minutes after the end, one machine still waited for five connections, and my allowance of machine time was spent.
 
 The planner itself forecast 9 to 16% of misses from 47 s on. At this weight, clients fill links, and their retransmissions fill them further. The model leaves retransmissions out of a link's load, and gives 96.2% and 96.6% on seeds 1 and 2.
+
+## Where the microseconds go
+
+These are `perf` samples of whole machines, 10 s into a full-size run with 30 gateways. Each is one profile of about 15,000 samples, so a figure under 3 µs is rough.
+
+The gateway took 3.79 cores for 10,100 requests and 500 new connections a second, and held 139,000 connections. A second gateway, in another run, had the same shares to within one point.
+
+| µs a request | Kernel | Our code | Libraries | All |
+| --- | --- | --- | --- | --- |
+| Shards | 78 | 107 | 80 | 265 |
+| Supervisor | 14 | 35 | 13 | 62 |
+| The ledger's network thread | 15 | 10 | 4 | 29 |
+| The ledger's voter | 11 | 9 | 3 | 23 |
+| All | 118 | 161 | 100 | 379 |
+
+The next table names parts of the same time. Those that come from symbols are lower bounds, since only the first 500 symbols were kept.
+
+| Part | µs | What it is |
+| --- | --- | --- |
+| The ledger | 70 | Its two threads, 10 for zstd and 8 for `ledger::` in shards. The shards' share of the mesh comes on top |
+| TLS and digests in shards | 30 | libcrypto 20, libsodium 6 and libssl 3. The profile cannot part handshakes from records. A gateway whose clients were reconnecting had libcrypto at 15% and not 5% |
+| The mesh's own code and cipher | 33 | `PeerView::find_in` alone is 6 |
+| HTTP in shards | 25 | No function has more than 2 |
+| Other gateways' news, in the supervisor | 24 | `HistoryTable::place` has 17, and waits for memory. Parsing and freeing protobuf objects adds most of 6 in glibc's allocator |
+| tcmalloc in shards | 13 | `operator new[]` has 8, probably in following a cold free list |
+| Flow lookups in shards | 10 | Two hash tables, each of which points to a cold object |
+| `HybridTcp::tick` | 3 | It walks the unsettled connections |
+
+The supervisor's share grows with the number of gateways, since each learns what all the others' clients did: 5% with 3 gateways, 11% with 15 and 16% with 30. No benchmark on one machine had shown that.
+
+For sites, the shares of one machine with two sites are scaled to the mesh's 144 µs.
+
+| µs a request | Kernel | Flow tables | Other | All |
+| --- | --- | --- | --- | --- |
+| Forwarding threads | 50 | 19 | 27 | 96 |
+| Main thread | 13 | 17 | 11 | 41 |
+| The XDP filter | 7 | | | 7 |
+
+The directory has a table for each gateway's run, and a lookup searches all of them. So each packet and each change of a flow costs 30 cache misses and more, and every site pays for every change in the mesh.
+
+In order of likely gain, I would make these changes. The gains are estimates.
+
+| Change | µs a request | Risk |
+| --- | --- | --- |
+| Send the ledger's messages in fewer, fuller datagrams. With 30 gateways of 6 shards each, a shard seldom has two messages for one peer | 30 to 50 at gateways | It adds delay to every keyed request |
+| Look a flow up in one table of the directory, not in each run's | 20 at sites | Low |
+| Prefetch the histories' entries, and send news as flat arrays | 20 at gateways | Low |
+| Prefetch the flows of a batch of packets, and keep one table of flows in a shard | 10 at gateways | Low |
+| Do not compress short answers for the ledger | 10 at gateways | More disk |
+| Reuse a request's objects in place of allocating them | 10 at gateways | Many callers |
+| Keep a peer's lanes in one array | 4 at gateways and 3 at sites | Low |
+
+Together they would leave a gateway at about 280 µs. The rest of the way to 220 would have to come from fuller batches: the kernel's 118 µs is 27 in the benchmark, whose shard is always busy.
+
+## Why the busiest site refused SYNs
+
+It carried about 140,000 packets a second each way on two cores, with four forwarding threads. Its machine had only 2.1 to 2.7 cores idle.
+
+| Seconds | Cores stolen | SYNs refused | Packets dropped as late |
+| --- | --- | --- | --- |
+| 5 to 40 | 0.05 to 0.5 | 1,011 of 57,029 | 0.2% |
+| 40 to 55 | 0.8, then 2.3 | 27,313 of 40,197 | 18% |
+
+So the shortage was real, and came when the hypervisor took over two cores. Three things in the product made it worse.
+
+- **Refusing SYNs could not end it.** Handshakes were 2% of the packets that it forwarded. The valve saw no relief, and so closed as far as it goes, to under 1%.
+- **The slowest thread speaks for the site.** `Dataplane::ration` takes the least opening of all queues, so one thread without a core refuses SYNs for the others too. The metrics do not show whether that happened here.
+- **The limit on each source was halved nine times by 20 s,** with no flood. That dropped only 22 packets.
+
+While 4 million clients connected, before the run, it refused 1.5 million of 2.1 million SYNs. There handshakes were a quarter of its packets, and refusing them was right.
 
 ## What did not help
 
