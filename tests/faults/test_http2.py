@@ -13,7 +13,8 @@ import pytest
 from http2_clients.payments_grpc import channel_to
 from rig.application import Request, pay
 from rig.mesh import Mesh, Service
-from rig.network import SERVICE, link
+from rig.network import SERVICE, drop, link, stop_dropping
+from rig.open_bug import excused_if
 from rig.shell import inside, require, sh, spawn, until
 
 CLIENTS = Path(__file__).with_name("http2_clients")
@@ -195,6 +196,24 @@ def test_slow_requests_of_one_connection_run_side_by_side_and_in_order(way):
     assert sorted(receipt.key for receipt in receipts) == sorted(f"k{n}" for n in range(40))
     assert receipts[-1].time - receipts[0].time < 4 and (home in {receipt.origin for receipt in receipts}) == (way == "at_home")
     assert [key for key in heads if key][1:] == [f"k{n}" for n in range(40)]
+
+
+@pytest.mark.parametrize("size", [100_000, pytest.param(300_000, marks=pytest.mark.open_bug(
+    "a request with a body over 256 KiB lets the next one go before its own head has arrived"))])
+def test_no_stream_overtakes_an_upload_whose_packets_are_lost(size):
+    mesh = start()
+    Path("pair.js").write_text("""const session = require('http2').connect(process.argv[2]);
+        const ask = (key, size) => new Promise(done => session.request({':method': 'POST', ':path': '/pay', 'idempotency-key': key})
+            .on('close', done).resume().end(Buffer.alloc(size)));
+        Promise.all([ask('upload', +process.argv[3]), ask('next', 10)]).then(() => session.close());""")
+    drop("app-a", "tcp dport 8080 meta length > 1000")
+    node = spawn("node", f"env NODE_EXTRA_CA_CERTS=tls.pem node pair.js {ORIGIN} {size}", "client")
+    until(lambda: mesh.runs("next"), 4)
+    stop_dropping("app-a")
+    node.wait(60)
+    keys = [receipt.key for receipt in mesh.receipts if receipt.key]
+    with excused_if(keys == ["next", "upload"]):
+        assert keys in (["upload", "next"], ["upload"])
 
 
 @pytest.mark.parametrize("way", ["at_home", "by_detour"])
