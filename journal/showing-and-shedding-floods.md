@@ -43,7 +43,16 @@ A limit for one address comes before an operator's broader rule for that minute.
 
 Its first run had 2,000 quiet bots that kept their connections. They used them again, so none was evicted, and the flow tables filled: 36% of new connections were on time, and 2,248 SYNs were refused.
 No model had limited flows. Closing such bots' connections while the tables are full, and resetting their next handshakes, gave 80% and 21 SYNs.
-Keeping a few permits free of them gave 83%.
+Most of the rest are late, not refused. We think that they wait for permits, of which a gateway has only 60 at this scale, but have not run a larger one.
+
+Two further steps broke `merchants`, which no model showed, since its clients have no traits. Both were taken back.
+
+| Step | Gain | Harm |
+| --- | --- | --- |
+| Also close the connections of busy sources that are mostly refused | Not measured alone | New merchants lost their pools and became churners: 257 got 503 and 152 a reset, against 15 and none. That run also had a stall of 6 s |
+| Keep a few permits free of suspects | 80% to 83% | The likely cause of 5 s in which 93.7% of the caps were used |
+
+A surge to a mean of 88% of the caps, with 2,300 new connections in 5 s, had 26 refusals, and 27 before this work. Its busiest seconds were at 98%.
 
 ## Exact copies
 
