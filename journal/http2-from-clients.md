@@ -62,4 +62,4 @@ The flooders were in Python, on the same three cores, so this shows that they ar
 
 A long body's last byte is held back until its stream ends. Otherwise an application could carry out a request of stated length that its client then resets, and its key would be freed.
 
-**Still open.** A restart resets long gRPC streams, since their sessions with the application do not cross. A stream holds a permit until the server sends its metadata; a PING behind its head could confirm it sooner.
+**Still open.** A restart resets long gRPC streams, since their sessions with the application do not cross. A stream holds a permit until the server sends its metadata; the PING behind its head could confirm it sooner.

@@ -21,17 +21,18 @@ CLIENTS = Path(__file__).with_name("http2_clients")
 ORIGIN, RPC = f"https://{SERVICE}", f"{SERVICE}:8443"
 SETTINGS = """[gateway.service.payments]
 http2 = true
-expect_continue = true
+{confirmation} = true
 [gateway.service.rpc]
 http2 = true
 application_http2 = true
 """
+THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
 
-def start(origins=None, **settings):
+def start(origins=None, confirmation="expect_continue", **settings):
     """Payments go to the rig's HTTP/1.1 application. `mesh.versions` has the Via of each."""
-    mesh = Mesh(origins, services=[Service(port=443, tls="tls"), Service("rpc", 8443, (8081,), "tls")], extra=SETTINGS,
-                own_applications=True, **settings)
+    mesh = Mesh(origins, services=[Service(port=443, tls="tls"), Service("rpc", 8443, (8081,), "tls")],
+                extra=SETTINGS.format(confirmation=confirmation), own_applications=True, **settings)
     mesh.versions, mesh.rpc_servers = collections.Counter(), {}
     for origin in mesh.origins:
         mesh.start_application(origin)
@@ -104,8 +105,9 @@ class Payers:
         """Java 17 fails the requests that are open at any GOAWAY, and has four payers."""
         results = {key: status for name in self.names for key, status in self.results(name).items()}
         failures = {key: status for key, status in results.items() if status != "200"}
-        assert all(key.startswith("java") and status.endswith("GOAWAY received") for key, status in failures.items()), failures
-        assert len(failures) <= 4 * goaways
+        is_java = all(key.startswith("java") and status.endswith("GOAWAY received") for key, status in failures.items())
+        with excused_if(is_java and len(failures) <= 4 * goaways):
+            assert not failures
         runs = collections.Counter(receipt.key for receipt in mesh.receipts) + rpc_runs()
         assert {runs[key] for key in results.keys() - failures} == {1} and all(runs[key] <= 1 for key in failures)
         assert list(mesh.versions) == ["2 seawall"]
@@ -138,6 +140,7 @@ def test_real_clients_keep_their_connections_through_a_sites_death_and_a_gateway
 
 
 @pytest.mark.slow
+@pytest.mark.open_bug("Java 17 fails the requests that it has open at a GOAWAY")
 def test_real_clients_leave_a_draining_gateway():
     mesh = start({"a": ["a1", "a2"], "b": ["b1"]})
     payers = Payers()
@@ -170,7 +173,7 @@ def test_a_key_used_over_one_version_replays_over_the_other():
 
 @pytest.mark.parametrize("way", ["at_home", "by_detour"])
 def test_slow_requests_of_one_connection_run_side_by_side_and_in_order(way):
-    mesh = start({"a": ["a1"], "b": ["b1"], "c": ["c1"]} if way == "by_detour" else None)
+    mesh = start(THREE if way == "by_detour" else None)
     script = """const session = require('http2').connect(process.argv[2]), fs = require('fs');
         const ask = (path, key) => new Promise(done => session.request({':method': 'POST', ':path': path, 'idempotency-key': key})
             .on('response', headers => done(headers[':status'])).resume().end('x'));
@@ -198,27 +201,93 @@ def test_slow_requests_of_one_connection_run_side_by_side_and_in_order(way):
     assert [key for key in heads if key][1:] == [f"k{n}" for n in range(40)]
 
 
-@pytest.mark.parametrize("size", [100_000, pytest.param(300_000, marks=pytest.mark.open_bug(
-    "a request with a body over 256 KiB lets the next one go before its own head has arrived"))])
-def test_no_stream_overtakes_an_upload_whose_packets_are_lost(size):
-    mesh = start()
-    Path("pair.js").write_text("""const session = require('http2').connect(process.argv[2]);
-        const ask = (key, size) => new Promise(done => session.request({':method': 'POST', ':path': '/pay', 'idempotency-key': key})
-            .on('close', done).resume().end(Buffer.alloc(size)));
-        Promise.all([ask('upload', +process.argv[3]), ask('next', 10)]).then(() => session.close());""")
-    drop("app-a", "tcp dport 8080 meta length > 1000")
-    node = spawn("node", f"env NODE_EXTRA_CA_CERTS=tls.pem node pair.js {ORIGIN} {size}", "client")
+PAIR = """const session = require('http2').connect(process.argv[2]), [size, ending] = process.argv.slice(3);
+    const open = key => session.request({':method': 'POST', ':path': '/pay', 'idempotency-key': key})
+        .on('response', head => console.log(key, head[':status'])).resume();
+    const closed = stream => new Promise(done => stream.on('close', done));
+    (async () => {
+      if (ending) {
+        await closed(open('first').end());
+        while (!require('fs').existsSync('go')) await new Promise(done => setTimeout(done, 50));
+      }
+      const upload = open('upload'), uploaded = closed(upload);
+      upload[ending === 'late' ? 'write' : 'end'](Buffer.alloc(+size));
+      await closed(open('next').end(Buffer.alloc(10)));
+      upload.end();
+      await uploaded;
+      session.close();
+    })()"""
+
+
+def send_pair(*arguments):
+    Path("pair.js").write_text(PAIR)
+    return spawn("node", f"env NODE_EXTRA_CA_CERTS=tls.pem node pair.js {ORIGIN} {' '.join(map(str, arguments))}", "client")
+
+
+def stop_home(mesh):
+    """Stops the application that got the first request, so that the connection's later ones take a detour."""
+    home = require(until(lambda: [receipt.origin for receipt in mesh.receipts if receipt.key == "first"], 30), "no request")[0]
+    time.sleep(0.5)
+    mesh.application(home).stop()
+    require(until(lambda: mesh.local(f"{home}1")["proxy"]["healthy_applications"] == 1, 20), "it stayed healthy")
+
+
+@pytest.mark.parametrize("size, confirmation, way", [
+    (100_000, "expect_continue", "at_home"), (300_000, "expect_continue", "at_home"), (300_000, "count_on_ack", "at_home"),
+    (300_000, "expect_continue", "by_detour")])
+def test_no_stream_overtakes_an_upload_whose_packets_are_lost(size, confirmation, way):
+    mesh = start(THREE if way == "by_detour" else None, confirmation)
+    if way == "by_detour":
+        node = send_pair(size, "at_once")
+        stop_home(mesh)
+    for origin in mesh.origins:
+        drop(f"app-{origin}", "tcp dport 8080 meta length > 1000")
+    if way == "at_home":
+        node = send_pair(size)
+    Path("go").touch()
     until(lambda: mesh.runs("next"), 4)
-    stop_dropping("app-a")
+    for origin in mesh.origins:
+        stop_dropping(f"app-{origin}")
     node.wait(60)
-    keys = [receipt.key for receipt in mesh.receipts if receipt.key]
-    with excused_if(keys == ["next", "upload"]):
-        assert keys in (["upload", "next"], ["upload"])
+    assert [receipt.key for receipt in mesh.receipts if receipt.key not in (None, "first")] in (["upload", "next"], ["upload"])
+
+
+@pytest.mark.parametrize("confirmation, way", [("expect_continue", "at_home"), ("count_on_ack", "at_home"), ("count_on_ack", "by_detour")])
+def test_a_stream_runs_behind_the_head_of_an_upload_that_has_paused(confirmation, way):
+    mesh = start(THREE if way == "by_detour" else None, confirmation)
+    node = send_pair(300_000, "late")
+    if way == "by_detour":
+        stop_home(mesh)
+    Path("go").touch()
+    node.wait(60)
+    assert Path("node.log").read_text() == "first 200\nnext 200\nupload 200\n"
+    assert [receipt.key for receipt in mesh.receipts if receipt.key] == ["first", "upload", "next"]
+
+
+def test_a_call_waits_for_the_head_of_a_grpc_stream_and_not_for_its_end(channel):
+    start()
+    rpc, sent = channel(), queue.Queue()
+    call, add_up = rpc.unary_unary("/Payments/Pay"), rpc.stream_unary("/Payments/Sum")
+    for _ in range(10):  # a server ends a connection that has too many PINGs
+        total = add_up.future(iter(sent.get, None))
+        sent.put(b"abc")
+        time.sleep(0.1)
+        assert call(b"1", timeout=20) == b"paid 1"
+        sent.put(None)
+        assert total.result(20) == b"3"
+
+    drop("app-a", "tcp dport 8081 meta length > 1000")
+    total = add_up.future(iter(sent.get, None), metadata=[("padding", "~" * 3000)])
+    time.sleep(0.1)
+    assert ("seawall-status", "out_of_turn") in failure_of(lambda: call(b"1", timeout=20)).trailing_metadata()
+    stop_dropping("app-a")
+    sent.put(None)
+    assert (total.result(30), rpc_runs()["-"]) == (b"0", 10)
 
 
 @pytest.mark.parametrize("way", ["at_home", "by_detour"])
 def test_grpc_calls_of_every_kind(way, channel):
-    mesh = start({"a": ["a1"], "b": ["b1"], "c": ["c1"]} if way == "by_detour" else None)
+    mesh = start(THREE if way == "by_detour" else None)
     rpc = channel()
     call = rpc.unary_unary("/Payments/Pay")
     if way == "by_detour":
@@ -267,6 +336,7 @@ def test_grpc_calls_of_every_kind(way, channel):
     assert (call(b"slowly", metadata=late, timeout=10), rpc_runs()["late"]) == (b"paid slowly", 1)
 
 
+@pytest.mark.open_bug("a restart resets a gRPC stream that has no key and is over 5 s old")
 def test_a_restart_ends_an_open_grpc_stream_and_keeps_its_channel(channel):
     mesh, sent = start(), queue.Queue()
     rpc = channel()
@@ -276,7 +346,13 @@ def test_a_restart_ends_an_open_grpc_stream_and_keeps_its_channel(channel):
     before = connections()
     time.sleep(5)
     mesh.must("restart a1")
-    assert failure_of(lambda: next(echoes)).code() == grpc.StatusCode.INTERNAL
+    sent.put(b"b")
+    try:
+        outcome = next(echoes)
+    except grpc.RpcError as error:
+        outcome = error.code()
+    with excused_if(outcome == grpc.StatusCode.INTERNAL):
+        assert outcome == b"b"
     assert rpc.unary_unary("/Payments/Pay")(b"1", timeout=30) == b"paid 1" and connections() == before
 
 

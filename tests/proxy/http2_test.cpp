@@ -170,6 +170,36 @@ TEST_F(Http2, ARequestBehindOneThatIsNotConfirmedIsRefusedAndNeverSent) {
   EXPECT_THAT(targets(), ElementsAre("/first", "/third"));
 }
 
+TEST_F(Http2, ARequestBehindAnUploadWhoseHeadIsNotConfirmedIsRefusedAndNeverSent) {
+  application.freeze();
+  H2Peer client(rig.connect());
+  client.send(h2_head(1, "POST", "/upload", false));
+  ASSERT_TRUE(client.upload(1, std::string(300'000, 'x'), true));
+  client.send(get(3, "/second"));
+  EXPECT_EQ(client.await_response(3)["seawall-status"], "out_of_turn");
+  application.thaw();
+  EXPECT_EQ(client.await_response(1).head.status, 200);
+  EXPECT_THAT(targets(), ElementsAre("/upload"));
+}
+
+TEST_F(Http2, ARequestWaitsBehindABodyForAsLongAsThatKeepsComing) {
+  H2Peer client(rig.connect());
+  client.send(h2_head(1, "POST", "/first", false) + get(3, "/second"));
+  for (int part = 0; part < 25; ++part) {
+    client.send(h2_data(1, std::string(500, 'x'), false));
+    std::this_thread::sleep_for(100ms);
+  }
+  client.send(h2_data(1, "", true));
+  EXPECT_EQ(client.await_response(3).body, "/second");
+  EXPECT_THAT(targets(), ElementsAre("/first", "/second"));
+}
+
+TEST_F(Http2, ARequestBehindABodyThatStallsIsRefused) {
+  H2Peer client(rig.connect());
+  client.send(h2_head(1, "POST", "/first", false) + h2_data(1, "x", false) + get(3, "/second"));
+  EXPECT_EQ(client.await_response(3)["seawall-status"], "out_of_turn");
+}
+
 TEST_F(Http2, ARequestThatIsResetAfterItWasSentStillHoldsThoseBehindIt) {
   application.freeze();
   H2Peer client(rig.connect());

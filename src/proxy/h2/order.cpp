@@ -66,6 +66,10 @@ void StreamOrder::Place::on_refused(Refusal refusal, bool is_shared) {
   leave(leaves_doubt(refusal));
 }
 
+void StreamOrder::Place::on_progress() {
+  if (is_linked() && &order_.places_.front() == this) order_.moved_ = Clock::now();
+}
+
 void StreamOrder::Place::leave(bool may_yet_arrive) {
   if (!is_linked()) return;
   const bool was_first = &order_.places_.front() == this;

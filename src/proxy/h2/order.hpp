@@ -22,6 +22,8 @@ class StreamOrder {
     Task<> await(History& history, std::string_view key, std::function<void()> claim) override;
     void pass() override;
     void on_refused(Refusal refusal, bool is_shared) override;
+    /// More of its body has come. While the first moves, those behind it keep waiting.
+    void on_progress();
     /// Ends await(). A request that may have been sent keeps its place.
     void abandon() { is_abandoned_ = true; }
     /// For the end of its exchange. With `may_yet_arrive`, nothing behind it may run.

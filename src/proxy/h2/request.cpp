@@ -15,10 +15,11 @@ std::string_view trimmed(std::string_view value) {
 }  // namespace
 
 H2Request::H2Request(Context& context, Fiber& fiber, const IpAddress& address, H2Link& link,
-                     StreamOrder& order, H2Channel& channel, Stream& stream)
+                     StreamOrder& order, StreamOrder::Place& place, H2Channel& channel, Stream& stream)
     : IncomingRequest(context, fiber, address),
       link_(link),
       order_(order),
+      place_(place),
       channel_(channel),
       stream_(stream) {
   head_.version = 20;
@@ -84,6 +85,7 @@ Task<bool> H2Request::invite_body() {
 Io H2Request::try_read(size_t& bytes) {
   const Io result = stream_.try_receive();
   bytes = stream_.input.view().size();
+  if (bytes > 0) place_.on_progress();
   return result == Io::closed ? Io::done : result;
 }
 

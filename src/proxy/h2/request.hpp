@@ -11,7 +11,7 @@ class H2Request final : public IncomingRequest {
  public:
   /// `stream` runs on `channel`.
   H2Request(Context& context, Fiber& fiber, const IpAddress& address, H2Link& link, StreamOrder& order,
-            H2Channel& channel, Stream& stream);
+            StreamOrder::Place& place, H2Channel& channel, Stream& stream);
 
   /// Of the head, or after that of the trailers. False if it is past the limits.
   bool add_field(std::string_view name, std::string_view value);
@@ -37,6 +37,7 @@ class H2Request final : public IncomingRequest {
 
   H2Link& link_;
   StreamOrder& order_;
+  StreamOrder::Place& place_;
   H2Channel& channel_;
   Stream& stream_;
   Head head_;

@@ -17,7 +17,7 @@ H2Stream::H2Stream(Context& context, H2Link& link, StreamOrder& order, const IpA
       place_(order, fiber_, sleeper_),
       channel_(new H2Channel(context.poller, link, id, sleeper_)),
       stream_(std::unique_ptr<Transport>(channel_), nullptr),
-      request_(context, fiber_, address, link, order, *channel_, stream_),
+      request_(context, fiber_, address, link, order, place_, *channel_, stream_),
       reply_(request_, *channel_),
       moved_(request_.began()) {
   stream_.attach(&fiber_);

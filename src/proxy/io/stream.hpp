@@ -95,6 +95,8 @@ class Stream {
   [[nodiscard]] detour::Pipe* pipe() const { return transport_->pipe(); }
   [[nodiscard]] bool translates_to_http2() const { return transport_->translates_to_http2(); }
   [[nodiscard]] bool refused_request() const { return transport_->refused_request(); }
+  void ask_to_confirm_head() { transport_->ask_to_confirm_head(); }
+  [[nodiscard]] bool confirmed_head() const { return transport_->confirmed_head(); }
 
   [[nodiscard]] bool uses_tls() const { return tls_ != nullptr; }
   /// Null unless the peer is a client that has shown a certificate.

@@ -88,6 +88,9 @@ class Transport : protected Poller::Listener {
   [[nodiscard]] virtual bool translates_to_http2() const { return false; }
   /// Whether such a peer has said that it did not, and will not, act on the last request.
   [[nodiscard]] virtual bool refused_request() const { return false; }
+  /// Asks such a peer to confirm the head of the request that is written next, ahead of its body.
+  virtual void ask_to_confirm_head() {}
+  [[nodiscard]] virtual bool confirmed_head() const { return false; }
 
  protected:
   explicit Transport(Poller& poller) : poller_(poller) {}

@@ -253,13 +253,12 @@ Task<Next> Exchange::forward() {
   if (!lease) co_return co_await ask_again(true);
   if (request_.is_abandoned()) co_return Ending::broken;
   ticket_->mark_sent(lease->application());
-  if (request_.is_long()) pass_turn();  // it takes its place by its head
   application_ = lease->application();
   if (context_.access_log.is_on()) sent_ = Clock::now();
   std::optional<Trouble> trouble;
   bool is_delivered = false;
   {
-    Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_);
+    Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_, history_.turn != nullptr);
     relay_ = &relay;
     trouble = co_await relay.run(*this);
     relay_ = nullptr;
@@ -316,7 +315,6 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   bool host_was_heard = true;
   {
     Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
-    if (request_.is_long()) pass_turn();
     trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), [this] { pass_turn(); });
     host_was_heard = detour.host_was_heard();
   }
@@ -338,16 +336,6 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   }
   if (trouble->refusal == Refusal::no_application) reply_.move_on();  // so that the retry starts elsewhere
   co_return co_await refuse_after_wait(*trouble);
-}
-
-void Exchange::on_delivered(Instant arrived) {
-  ticket_->report_delivered(arrived);
-  pass_turn();
-}
-
-void Exchange::on_continue() {
-  ticket_->report_continued();
-  pass_turn();
 }
 
 bool Exchange::on_head(const Head& head, bool ends_at_once) {

@@ -62,8 +62,9 @@ class Exchange final : Relay::Policy {
     if (ticket_) ticket_->report_uploaded();
   }
   void on_silence(const std::optional<Endpoint>& own_end) override { ticket_->report_silence(own_end); }
-  void on_delivered(Instant arrived) override;
-  void on_continue() override;
+  void on_delivered(Instant arrived) override { ticket_->report_delivered(arrived); }
+  void on_continue() override { ticket_->report_continued(); }
+  void on_placed() override { pass_turn(); }
   bool on_head(const Head& head, bool ends_at_once) override;
   [[nodiscard]] bool withholds(const Head& head) const override;
   void on_answer(const Answer* copy) override;

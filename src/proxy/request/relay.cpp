@@ -44,18 +44,20 @@ void warn_of_withholding(const Service& service) {
 }  // namespace
 
 Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease& lease, const Sender& sender,
-             IncomingRequest& request, Reply& reply)
+             IncomingRequest& request, Reply& reply, bool holds_turn)
     : context_(context),
       service_(service),
       fiber_(fiber),
       lease_(lease),
       request_(request),
       reply_(reply),
+      holds_turn_(holds_turn),
       viewer_{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home},
       field_masker_(service.hider, viewer_),
       range_(request.head(), service.hider, viewer_, context.far_ranges),
       call_(context, fiber, lease.stream(), searchable(request, context, service),
-            service.pool.expects_continue() && !request.is_long() && !asks_for_websocket(request.head())),
+            service.pool.expects_continue() && (holds_turn || !request.is_long()) &&
+                !asks_for_websocket(request.head())),
       held_(context, request.address()),
       window_(context, request.address()) {
   service.hider.add_source(lease.stream().own_end().address);
@@ -85,6 +87,8 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   call_.on_uploaded = [&policy] { policy.on_uploaded(); };
   if (service_.counts_on_ack)
     call_.on_delivered = [&policy](Instant arrived) { policy.on_delivered(arrived); };
+  if (holds_turn_) call_.on_placed = [&policy] { policy.on_placed(); };
+  if (holds_turn_ && request_.is_long()) lease_.stream().ask_to_confirm_head();
   const bool wants_websocket = asks_for_websocket(request_.head());
   if (const auto trouble = co_await read_final_head()) co_return trouble;
   Parser& parser = call_.answer();

@@ -24,6 +24,8 @@ class Relay {
     virtual void on_delivered(Instant arrived) = 0;
     /// It has sent an interim answer, with all of the request at hand.
     virtual void on_continue() = 0;
+    /// No later request can overtake it any more. Only with `holds_turn`, and only before on_head().
+    virtual void on_placed() = 0;
     /// The application's final head has come. Returns whether to keep a copy of the answer.
     /// With `ends_at_once`, on_answer() follows without a wait.
     virtual bool on_head(const Head& head, bool ends_at_once) = 0;
@@ -38,9 +40,10 @@ class Relay {
     ~Policy() = default;
   };
 
-  /// The lease holds a connection, and must outlive this.
+  /// The lease holds a connection, and must outlive this. With `holds_turn`, other requests wait for this
+  /// one, so the application is asked to confirm the head of a long one.
   Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease& lease, const Sender& sender,
-        IncomingRequest& request, Reply& reply);
+        IncomingRequest& request, Reply& reply, bool holds_turn);
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
   ~Relay();
@@ -89,6 +92,7 @@ class Relay {
   Pool::Lease& lease_;
   IncomingRequest& request_;
   Reply& reply_;
+  bool holds_turn_;
   Viewer viewer_;
   TextMasker field_masker_;
   Range range_;

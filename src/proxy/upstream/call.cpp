@@ -18,6 +18,7 @@ constexpr Duration kStall = 1s;
 constexpr Duration kPatienceAfterClose = 5s;
 /// A server may leave more of a body than this in its socket while it works on the start.
 constexpr size_t kOneRead = size_t{16} << 10;
+constexpr size_t kTlsRecordBytes = size_t{16} << 10;
 /// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
 constexpr size_t kMostBodyForReuse = size_t{64} << 10;
 
@@ -71,6 +72,7 @@ Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest&
   std::vector<Field>& fields = request.head().fields;
   if (expects_continue) fields.push_back({"Expect", "100-continue"});
   write_head(outgoing_, request.head(), framing_);
+  head_bytes_ = outgoing_.size();
   if (expects_continue) fields.pop_back();
   write_body(outgoing_, request.start_of_body(), framing_, false);
   take_tail();
@@ -188,11 +190,28 @@ Io Call::try_read() {
   return result == Io::closed ? Io::done : result;
 }
 
+void Call::report_placed() {
+  if (on_placed) std::exchange(on_placed, nullptr)();
+}
+
+// A 100 can come before the end of a short body has arrived.
+bool Call::awaits_acknowledgement() const {
+  if (on_placed && request_.is_long()) return on_delivered != nullptr;
+  return sent_whole_ && (on_delivered || (on_placed && has_continued_));
+}
+
+// TLS gives out nothing of a record before its end.
+bool Call::has_head_arrived() const {
+  const size_t needed = head_bytes_ + (application_.uses_tls() ? kTlsRecordBytes : 0);
+  return application_.unacknowledged_bytes() + needed <= sent_bytes_;
+}
+
 Task<> Call::watch_delivery(Instant& next_look) {
   const Alarm alarm(context_.alarms, fiber_, next_look);
-  if (co_await fiber_.wait(next_look)) co_return;
+  if (co_await fiber_.wait(next_look) && Clock::now() < next_look) co_return;
   next_look = Clock::now() + kAckPeriod;
-  if (is_delivered()) std::exchange(on_delivered, nullptr)(Clock::now() - kAckDelay);
+  if (on_delivered && is_delivered()) std::exchange(on_delivered, nullptr)(Clock::now() - kAckDelay);
+  if (request_.is_long() ? has_head_arrived() : is_delivered()) report_placed();
 }
 
 Task<std::optional<Trouble>> Call::read_head() {
@@ -209,13 +228,14 @@ Task<std::optional<Trouble>> Call::read_head() {
   while (answer_.state() == Parser::State::in_head) {
     if (upload()) deadline = Clock::now() + context_.application_timeout;
     const Io result = try_read();
+    if (on_placed && application_.confirmed_head()) report_placed();
     if (result == Io::failed) {
       on_application_gave_up();
       co_return Trouble{Refusal::outcome_unknown};
     }
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
-    if (on_delivered && sent_whole_ && next_look < (on_silence ? silent_at : deadline)) {
+    if (awaits_acknowledgement() && next_look < (on_silence ? silent_at : deadline)) {
       co_await watch_delivery(next_look);
     } else if (on_silence && silent_at < deadline) {
       if (co_await fiber_.wait(silent_at)) continue;
@@ -230,6 +250,7 @@ Task<std::optional<Trouble>> Call::read_head() {
   }
   const int status = answer_.head().status;
   if (answer_.failed() || status < 100 || status > 599) co_return Trouble{Refusal::outcome_unknown};
+  if (on_placed && final_status_ == 0 && (request_.is_long() || is_delivered())) report_placed();
   co_return std::nullopt;
 }
 

@@ -45,6 +45,9 @@ class Call {
   std::function<void()> on_silence;
   /// Called once if the request is delivered well before its answer, with about the time at which it arrived.
   std::function<void(Instant)> on_delivered;
+  /// Called once if, before the final head, the application is known to have so much of the request that no
+  /// later one can overtake it. That is the head of a long request, and all of any other.
+  std::function<void()> on_placed;
   /// Called once the end of a long body has been sent.
   std::function<void()> on_uploaded;
   /// Called at the answer's final head, with its time. Returns whether the connection may be kept.
@@ -58,6 +61,10 @@ class Call {
   [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
   void on_application_gave_up();
   [[nodiscard]] bool is_body_safe_to_leave() const;
+  void report_placed();
+  /// Whether an acknowledgement would call on_delivered or on_placed.
+  [[nodiscard]] bool awaits_acknowledgement() const;
+  [[nodiscard]] bool has_head_arrived() const;
   /// Waits for any event, or until `next_look`, when it looks for the acknowledgement.
   Task<> watch_delivery(Instant& next_look);
   void on_final_head();
@@ -73,6 +80,7 @@ class Call {
   Framing framing_;
   std::string outgoing_;
   std::string_view unsent_;  // the end of outgoing_
+  size_t head_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault

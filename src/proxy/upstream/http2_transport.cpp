@@ -26,6 +26,10 @@ PingData ping_for(std::int32_t stream) {
   return std::bit_cast<PingData>(std::int64_t{stream});
 }
 
+PingData ping_for_head(std::int32_t stream) {
+  return ping_for(-stream);
+}
+
 TlsSession offering_http2(TlsSession tls) {
   constexpr std::string_view kProtocols = "\x02h2";
   if (tls) SSL_set_alpn_protos(tls.get(), as_bytes(kProtocols).data(), kProtocols.size());
@@ -63,6 +67,8 @@ void Http2Transport::on_data(std::int32_t stream, std::string_view bytes) {
 void Http2Transport::on_frame_sent(const nghttp2_frame& frame) {
   if (frame.hd.stream_id == 0) return;
   stream_.sent_bytes += frame.hd.length;
+  if (frame.hd.type == NGHTTP2_HEADERS && std::exchange(pings_next_head_, false))
+    nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, ping_for_head(stream_.id).data());
   if ((frame.hd.flags & NGHTTP2_FLAG_END_STREAM) == 0) return;
   stream_.is_sent = true;
   nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, ping_for(stream_.id).data());
@@ -83,9 +89,7 @@ void Http2Transport::on_frame(const nghttp2_frame& frame) {
       has_settings_ = true;
       break;
     case NGHTTP2_PING:
-      if ((frame.hd.flags & NGHTTP2_FLAG_ACK) != 0 && stream_.is_sent &&
-          std::ranges::equal(frame.ping.opaque_data, ping_for(stream_.id)))
-        stream_.owes_continue = !std::exchange(stream_.is_confirmed, true);
+      if ((frame.hd.flags & NGHTTP2_FLAG_ACK) != 0) on_ping_acknowledged(frame.ping.opaque_data);
       break;
     case NGHTTP2_GOAWAY:
       if (frame.goaway.last_stream_id < stream_.id) on_refusal();
@@ -109,8 +113,17 @@ void Http2Transport::on_frame(const nghttp2_frame& frame) {
   }
 }
 
+void Http2Transport::on_ping_acknowledged(std::span<const std::uint8_t> data) {
+  if (stream_.is_sent && std::ranges::equal(data, ping_for(stream_.id)))
+    stream_.owes_continue = !std::exchange(stream_.is_confirmed, true);
+  // A server also acknowledges a PING behind a head that it has turned away.
+  if (stream_.id > 0 && !stream_.is_closed && std::ranges::equal(data, ping_for_head(stream_.id)))
+    stream_.is_head_confirmed = !stream_.is_refused;
+}
+
 void Http2Transport::on_refusal() {
-  stream_.is_refused |= !stream_.is_confirmed && !stream_.has_answer && !stream_.is_closed;
+  stream_.is_refused |=
+      !stream_.is_confirmed && !stream_.is_head_confirmed && !stream_.has_answer && !stream_.is_closed;
 }
 
 Task<bool> Http2Transport::open(Fiber& fiber, Instant deadline) {

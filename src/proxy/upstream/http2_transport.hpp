@@ -39,6 +39,8 @@ class Http2Transport final : public Transport, H2Session::Handler {
   [[nodiscard]] int socket() const override { return wire_.socket(); }
   [[nodiscard]] bool translates_to_http2() const override { return true; }
   [[nodiscard]] bool refused_request() const override { return stream_.is_refused; }
+  void ask_to_confirm_head() override { pings_next_head_ = true; }
+  [[nodiscard]] bool confirmed_head() const override { return stream_.is_head_confirmed; }
 
  private:
   /// One request and its answer.
@@ -51,6 +53,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
     size_t owed_window = 0;  // for DATA that is still in text_
     size_t sent_bytes = 0;
     bool is_sent = false;
+    bool is_head_confirmed = false;
     bool is_confirmed = false;
     bool owes_continue = false;
     bool has_answer = false;  // or an interim one
@@ -73,6 +76,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
   /// Parses more of the request, and hands it to nghttp2. Returns how many bytes it took.
   size_t take(std::string_view bytes);
   void submit_request();
+  void on_ping_acknowledged(std::span<const std::uint8_t> data);
   void on_refusal();
   /// Writes all frames that flow control allows.
   Io flush();
@@ -90,6 +94,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
   size_t moved_bytes_ = 0;  // to the socket, since it last reported any
   Http2Stream stream_;
   Io ending_ = Io::done;  // of the wire
+  bool pings_next_head_ = false;
   bool has_settings_ = false;
   bool is_shut_down_ = false;
 };
