@@ -23,6 +23,6 @@ connections. Each was made once at a small scale on three shared cores, and all 
 | `http2`, `faults-gateways`, `faults-partitions`, `faults-overlap`, `lossy-moves`, `merchants`, `slow-app` | Promises 1, 3, 4 and 5 were kept |
 | `retries` | Three timeouts without a reset, as it has without HTTP/2. The two that we read in full were on HTTP/1.1 |
 | `over-cap` at 1:2000, with a token flood | Promises 1, 3, 4 and 5 were kept |
-| `over-cap` at 1:1000 with its flood, beside another run | Invalid, since the cores were full. It had thousands of late refusals, and no duplicate or reordering |
+| `over-cap` at 1:1000 with its flood, beside another run | Invalid, since the cores were full. It broke promise 3 2,895 times, with 30 conflicts on unused keys among them, and promise 5 324 times. It had no duplicate or reordering. We did not run it so without HTTP/2 |
 
 In `http2` the clients of HTTP/2 were two points less often on time, which we first put down to the protocol. The difference arose while a site was dead. Before that, both kinds had the same waits on open connections.
