@@ -1,0 +1,57 @@
+"""A merchant's server has one connection of HTTP/2 where it would have a pool of HTTP/1.1."""
+import json
+from pathlib import Path
+
+import pytest
+
+from rig.mesh import Mesh, Service
+from rig.network import SERVICE
+from rig.open_bug import excused_if
+from rig.shell import background, paced, sh
+
+# Its payments fall due at random, whatever the answers are, and none is tried again.
+MERCHANT = """
+const [url, count, dueSeconds, seconds] = process.argv.slice(2), answers = [];
+const finish = () => process.exit(console.log(JSON.stringify(answers)));
+let session;
+function pay() {
+  if (!session || session.closed || session.destroyed) session = require('http2').connect(url).on('error', () => {});
+  const sent = Date.now();
+  session.request({':method': 'POST', ':path': '/pay'}).on('error', () => {}).on('response', fields => {
+    if (answers.push([fields[':status'], (Date.now() - sent) / 1000]) == count) finish();
+  }).resume().end('amount=500');
+}
+for (let n = 0; n < count; n++) setTimeout(pay, Math.random() * dueSeconds * 1000);
+setTimeout(finish, seconds * 1000);
+"""
+
+
+def start(cap):
+    return Mesh(services=[Service(port=443, tls="tls")], cap=cap, extra="[gateway.service.payments]\nhttp2 = true\nexpect_continue = true\n").up()
+
+
+def pay(count, due_seconds, seconds):
+    """The status and the wait of each answer that came in time."""
+    Path("merchant.js").write_text(MERCHANT)
+    return json.loads(sh(f"NODE_EXTRA_CA_CERTS=tls.pem node merchant.js https://{SERVICE} {count} {due_seconds} {seconds}", "client"))
+
+
+@pytest.mark.open_bug("a stream's time for a refusal starts only when the one ahead has been confirmed")
+def test_excess_streams_are_answered_or_refused_in_time():
+    start(cap=10)
+    answers = pay(100, 0, 60)
+    longest = max(wait for _, wait in answers)
+    assert len(answers) == 100 and {status for status, _ in answers} <= {200, 503}
+    with excused_if(longest < 30):
+        assert longest < 4  # twice the promise, for a busy machine
+
+
+@pytest.mark.slow
+@pytest.mark.open_bug("a connection with four open streams counts as never pausing, and as a pool of one")
+def test_a_merchant_whose_streams_find_the_mesh_full_is_not_banned():
+    mesh = start(cap=20)
+    background(paced, 22, 32, lambda _: mesh.ask(timeout=3))
+    pay(2500, 30, 30)
+    bans = [line for line in mesh.log("a1").splitlines() if "banning" in line]
+    with excused_if(all("banning 198.51.100.7 " in line for line in bans)):
+        assert not bans
