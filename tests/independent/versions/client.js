@@ -3,7 +3,8 @@
 const fs = require('fs'), http2 = require('http2'), https = require('https'), tls = require('tls');
 const {setTimeout: sleep} = require('timers/promises');
 const {now, logTo, digest, filler} = require('./common.js');
-const [rate, seconds] = process.argv.slice(2).map(Number), log = logTo('client'), ca = fs.readFileSync('tls.pem');
+const [rate, seconds] = process.argv.slice(2).map(Number), log = logTo('client');
+const secureContext = tls.createSecureContext({ca: fs.readFileSync('tls.pem')});
 const pick = list => list[Math.floor(Math.random() * list.length)], chance = share => Math.random() < share;
 let connections = 0, attempts = 0;
 
@@ -12,7 +13,7 @@ const seats = Array.from({length: 240}, (_, n) => ({
   host: n % 2 ? '2001:db8:5ea::1' : '203.0.113.1',
   source: n % 2 ? `3fff:${n}:1::7` : `100.64.${n}.7`}));
 const anySeat = () => seats[Math.floor(seats.length * Math.random() ** 2)];
-const connect = seat => tls.connect({host: seat.host, port: 443, localAddress: seat.source, ca, checkServerIdentity() {},
+const connect = seat => tls.connect({host: seat.host, port: 443, localAddress: seat.source, secureContext, checkServerIdentity() {},
                                      ALPNProtocols: [seat.version == 2 ? 'h2' : 'http/1.1']});
 
 function openStream(seat, headers, record, onHead) {
@@ -81,7 +82,8 @@ async function pay(n, seat) {
   const began = now();
   for (let n = 0; n < rate * seconds;) {
     if (began + n / rate > now()) await sleep((began + n / rate - now()) * 1000);
-    const seat = anySeat();
+    const seat = anySeat(), late = now() - began - n / rate;
+    if (late > 0.5) log({kind: 'stall', late});
     for (let left = pick([1, 1, 1, 2, 5]); left; left--) pay(n++, seat);
   }
   await sleep(12000);

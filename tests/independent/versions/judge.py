@@ -80,6 +80,7 @@ for leak in records["leak"]:
     check("leak in a packet", False, leak)
 check("the run broke down", end["client"] == 0 and end["servers"] == [None] * 3 and counts["acknowledged"], end)
 counts["heads turned away"] = sum(head.get("habit") in ("refuse", "exclude") for head in records["head"])
+counts["longest stall of the client, in ms"] = round(1000 * max((each["late"] for each in records["stall"]), default=0))
 counts["frames scanned"] = end["frames"]
 counts["faults"] = sum(fault["what"] != "back" for fault in records["fault"])
 counts["samples with an inherited share"] = sum(bool((each["cap"] or {}).get("inherited_rps")) for each in records["share"])
