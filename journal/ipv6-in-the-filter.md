@@ -36,7 +36,7 @@ sure from them. The others were judged by where `perf` put its samples.
 | That mark in the line already read, and an early read to overlap two misses | 1.9 | The misses did not overlap, against our guess |
 | All tiers within a /32 in one line, with a line for each /48 once that is crowded | 1.5 | One miss in the sieve, and one in the names for the 13% that are blocked |
 
-Even the last row is not sure. In the same run SYNs alone took 315 ns against 108, and `perf` had twice as many samples in IPv6 as in IPv4.
+The last row is 1.52 and 1.53 in two runs, and is still not sure. In the first, SYNs alone took 315 ns against 108, and `perf` had twice as many samples in IPv6 as in IPv4.
 
 IPv4 before and after, by `bench-filter programs` in turns, at a load of 80 to 150 and with 96-byte slots in both. The noise is several times the 3% that was to be shown.
 
