@@ -4,7 +4,52 @@ The lab's judge grew up beside the product and could share its blind spots. So a
 and the docs wrote a second client, application and judge, in [tests/independent](../tests/independent). It uses the lab
 as the world, and none of its checks.
 
-## The last run
+## HTTP/2, IPv6 and inherited shares
+
+A model that wrote none of these listed what the documents promise of them, and wrote [a client, application and judge](../tests/independent/README.md#http2-ipv6-and-inherited-shares) before it read their code.
+The mesh has three origins with a cap of 80, and six gateways. The applications are Node, an nginx that reloads every 3 s, and a server at an IPv6 address that refuses, resets or drops one request in four.
+Gateways are frozen, cut off, made deaf or mute, killed, restarted on old or empty disks, and handed over, often beside a silent sibling or a frozen server. Some hand-overs are cut short.
+
+There were 19 runs with 498 faults and 309,220 acknowledged requests. Six of them, with 89,735 of those requests, came after the mending of the order.
+
+| Promised | Cases | Seen |
+| --- | --- | --- |
+| At most the cap in any second, whoever has inherited | 561 samples with an inherited share | Kept. The busiest second had exactly 80 in 16 runs |
+| No payment runs twice or changed, and none that is refused runs | About 3,600 streams turned away by the application, besides nginx's | Kept |
+| An answer is its own request's, and whole | All | Kept |
+| A key replays over the other version, and the other family | 25,486 and 29,430 replays | Kept |
+| No origin's address leaves | 12,364 answers that named one; 4.1 million frames | Kept |
+| Streams arrive in order | 134,025 pairs | **Broken** 12 times, by up to 2.5 s, always behind a body over 256 KiB. Mended, and then kept in 41,415 pairs |
+| Only a flooder is banned | Not judged; found in a log | **Broken.** The busiest source was banned once, though each of its payments waited 1 s or more before a retry |
+| Excess waits at most 2 s | By a test of its own | **Broken** for streams: at a cap of 10, the last of 100 waited 10.1 s, and none was refused |
+
+`tests/faults/test_http2_merchants.py` has the last two. Its merchant never retries, and was banned in 5 runs of 7. A pool of HTTP/1.1 under the same load was banned in neither of two, but was in the one run with an even 50 a second.
+
+**What these runs do not show.** Other work filled their cores, so they say nothing of waits or of the cap's use. The client stalled for up to 22 s, and four runs acknowledged under 6,200 requests each. No site or controller
+failed, though clients changed sites every 20 s. Passthrough, gRPC and a shard's death were left out, and no altered record has tested this judge. At the fickle server some keys were lost that never ran, as documented for a refusal that follows the PING's
+acknowledgement or a long request. Runs with that server had up to 607 such keys, and the others 0 to 7.
+
+**Where the client was wrong.** It took two cut answers for whole, in the millisecond in which a deaf gateway's other clients were reset. After a GOAWAY, Node 20 ends the streams of a reset connection with no error, which it also does without Seawall.
+The client now watches its socket.
+
+**101 of 100.** `test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own` once read that on full cores. Its server stamps a request before it confirms it, so a late stamp alone cannot explain that. Six instrumented runs all had 100.
+The next run held 0 to 4 permits more than lay unread, and the youngest unread request was 0.37 s old at the kill. So the likely cause is the documented one, a request too young for the copy at another node. That was not confirmed.
+
+### What had been loosened for them
+
+| Change | Finding |
+| --- | --- |
+| A stream's 2 s start when the one ahead has arrived | As for a pipeline, but it hides the wait above, since a client of HTTP/2 sends side by side what would have had a connection each |
+| A stream that GOAWAY turns away is no refusal, and may leave a hole | Justified: it must never have run, and its key must be free. A needless GOAWAY costs only the score |
+| Java's failures at a GOAWAY, and a restart's reset of a gRPC stream | Bounded, and now marked as open bugs |
+| A new mesh on a trial's disk needs `force-keys` | Justified: it closes a double charge, and the test asserts the refusal too |
+| `ACleanAnswerKeepsItsCodedBytesAtAnySize` checks `Content-Length` only within 5 s | Justified by the product's hold of 5 s, and the bytes are always checked. A slower search would go unnoticed |
+| `AnAnswerThatCannotBeSearchedIsWithheld` waits 100 s | Only patience; it still requires the 502 |
+| `ReusedPorts` | Its excuse is gone again, with the bug |
+| A certificate's alert follows the time at which it is overdue | A change of the product |
+| IPv6 in the lab | No check is looser. The lab's origins have no IPv6 address, so it looks only for IPv4 ones |
+
+## After shards and the fast path
 
 Gateways had become a supervisor and shards with their own TCP and TLS records, the cap had a new proof of reading, and a site could be several
 machines. A model that read neither Seawall's code nor the lab's judge listed what the documents promise of those parts, and wrote five schedules.
