@@ -25,7 +25,7 @@ There were 19 runs with 498 faults and 309,220 acknowledged requests. Six of the
 
 `tests/faults/test_http2_merchants.py` has the last two. Its merchant never retries, and was banned in 5 runs of 7. A pool of HTTP/1.1 under the same load was banned in neither of two, but was in the one run with an even 50 a second.
 
-**What these runs do not show.** Other work filled their cores, so they say nothing of waits or of the cap's use. The client stalled for up to 22 s, and four runs acknowledged under 6,200 requests each. No site or controller
+**What these runs do not show.** Other work filled their cores, so they say nothing of waits or of the cap's use. The client stalled for up to 22 s, and four of the fault runs acknowledged under 6,200 requests each. No site or controller
 failed, though clients changed sites every 20 s. Passthrough, gRPC and a shard's death were left out, and no altered record has tested this judge. At the fickle server some keys were lost that never ran, as documented for a refusal that follows the PING's
 acknowledgement or a long request. Runs with that server had up to 607 such keys, and the others 0 to 7.
 
@@ -49,7 +49,9 @@ The next run held 0 to 4 permits more than lay unread, and the youngest unread r
 | A certificate's alert follows the time at which it is overdue | A change of the product |
 | IPv6 in the lab | No check is looser. The lab's origins have no IPv6 address, so it looks only for IPv4 ones |
 
-## After shards and the fast path
+## The last run
+
+This is the last run of the schedules, which came before the check above.
 
 Gateways had become a supervisor and shards with their own TCP and TLS records, the cap had a new proof of reading, and a site could be several
 machines. A model that read neither Seawall's code nor the lab's judge listed what the documents promise of those parts, and wrote five schedules.
