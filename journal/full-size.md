@@ -137,7 +137,7 @@ The planner itself forecast 9 to 16% of misses from 47 s on. At this weight, cli
 
 These are `perf` samples of whole machines, 10 s into a full-size run with 30 gateways. Each is one profile of about 15,000 samples, so a figure under 3 µs is rough.
 
-The gateway took 3.79 cores for 10,100 requests and 500 new connections a second, and held 139,000 connections. A second gateway, in another run, had the same shares to within one point.
+The gateway took 3.79 cores for 10,100 requests and 500 new connections a second, and held 139,000 connections. A second gateway, in another run, shared its time among its threads alike, to within one point.
 
 | µs a request | Kernel | Our code | Libraries | All |
 | --- | --- | --- | --- | --- |
@@ -170,7 +170,7 @@ For sites, the shares of one machine with two sites are scaled to the mesh's 144
 | Main thread | 13 | 17 | 11 | 41 |
 | The XDP filter | 7 | | | 7 |
 
-The directory has a table for each gateway's run, and a lookup searches all of them. So each packet and each change of a flow costs 30 cache misses and more, and every site pays for every change in the mesh.
+The directory has a table for each gateway's run, and a lookup searched all of them. So each packet and each closed flow cost 30 cache misses and more, and every site pays for every change in the mesh.
 
 In order of likely gain, I would make these changes. The gains are estimates.
 
@@ -184,7 +184,20 @@ In order of likely gain, I would make these changes. The gains are estimates.
 | Reuse a request's objects in place of allocating them | 10 at gateways | Many callers |
 | Keep a peer's lanes in one array | 4 at gateways and 3 at sites | Low |
 
-Together they would leave a gateway at about 280 µs. The rest of the way to 220 would have to come from fuller batches: the kernel's 118 µs is 27 in the benchmark, whose shard is always busy.
+Together they would leave a gateway at about 280 µs. The rest of the way to 220 would probably have to come from fuller batches: a shard's 78 µs in the kernel is 27 in the benchmark.
+
+### Prefetching the histories
+
+`bench-admission` now has a gateway learn the news of 29 others. Each row is five runs, side by side with the other rows', on a busy AMD EPYC virtual machine.
+
+| | µs for each request at another gateway |
+| --- | --- |
+| Before | 0.59 to 0.76 |
+| With each set of entries prefetched six ahead | 0.28 to 0.35 |
+| That, and parsing into a protobuf arena | 0.30 to 0.34 |
+
+The prefetch is kept. A gateway among 30 learns of 29 requests for each of its own, so it saves about 9 µs a request, and half as much among 15. That is worked out, and was not seen on a mesh.
+The arena gained nothing here, so it was left out. The benchmark's heap is fresh and the supervisor's is not, so it might yet gain there.
 
 ## Why the busiest site refused SYNs
 
@@ -197,7 +210,7 @@ It carried about 140,000 packets a second each way on two cores, with four forwa
 
 So the shortage was real, and came when the hypervisor took over two cores. Three things in the product made it worse.
 
-- **Refusing SYNs could not end it.** Handshakes were 2% of the packets that it forwarded. The valve saw no relief, and so closed as far as it goes, to under 1%.
+- **Refusing SYNs could not end it.** Handshakes were 2% of the packets that it forwarded. The valve saw no relief, and so closed to under 1%.
 - **The slowest thread speaks for the site.** `Dataplane::ration` takes the least opening of all queues, so one thread without a core refuses SYNs for the others too. The metrics do not show whether that happened here.
 - **The limit on each source was halved nine times by 20 s,** with no flood. That dropped only 22 packets.
 

@@ -2,6 +2,7 @@
 #include "admission/weigher.hpp"
 #include "bench/figures.hpp"
 #include "gateway/shard/request_traits.hpp"
+#include "mesh/mesh.hpp"
 #include "tests/admission/governor.hpp"
 
 namespace seawall::bench {
@@ -71,11 +72,40 @@ void measure(Figures& figures, bool is_short) {
   figures.at_most("weighing a request " + when + ", us", (in_shard + in_supervisor) * kToMicroseconds, 3);
 }
 
+/// A full-size gateway hears of 300,000 requests a second from 29 others.
+void measure_news(Figures& figures) {
+  constexpr int kGateways = 29;
+  constexpr int kPeriods = 20;
+  constexpr int kRequestsInNews = 4500;
+  constexpr double kSources = 500'000;
+  Bytes memory(admission::Histories::bytes_for(1U << 19));
+  admission::Histories histories(memory);
+  Random random(1);
+  Instant now{1h};
+  double spent = 0;
+  for (int turn = 0; turn < kGateways * kPeriods; ++turn, now += 15ms) {
+    admission::Gossip gossip;
+    for (int i = 0; i < kRequestsInNews; ++i) {
+      const auto merchant = static_cast<std::uint64_t>(std::pow(kMerchants, random.uniform()));
+      const std::uint64_t source = i % 2 == 0 ? merchant : 1 + random.below(kSources);
+      gossip.add(admission::SourceId{source}, {.asked = 1, .served = 1});
+      gossip.add(admission::TraitValue{Random(merchant)()}, {.asked = 1, .served = 1});
+    }
+    const std::string message = gossip.take(now).value().SerializeAsString();
+    const double began = thread_cpu_seconds();
+    learn(mesh::decode<admission::News>(as_bytes(message)).value(), histories, now);
+    spent += thread_cpu_seconds() - began;
+  }
+  figures.at_most("learning of a request at another gateway, us",
+                  spent * 1e6 / (kGateways * kPeriods * kRequestsInNews), 0.3);
+}
+
 }  // namespace
 }  // namespace seawall::bench
 
 int main() {
   seawall::bench::Figures figures;
   for (const bool is_short : {false, true}) seawall::bench::measure(figures, is_short);
+  seawall::bench::measure_news(figures);
   figures.print();
 }

@@ -40,6 +40,15 @@ Activity activity_of(const News::Activity& told) {
   return std::ranges::all_of(std::bit_cast<Counts>(activity), is_count) ? activity : Activity();
 }
 
+template <class Id>
+void record_all(const google::protobuf::RepeatedPtrField<News::Activity>& told, auto& table, Instant now) {
+  constexpr int kAhead = 6;
+  for (int index = 0; index < told.size(); ++index) {
+    if (index + kAhead < told.size()) table.prefetch(told[index + kAhead].id());
+    table.record(Id{told[index].id()}, activity_of(told[index]), now);
+  }
+}
+
 void write_history(const auto& table, News::History& history, Instant now) {
   history.set_age_s(table.age_s());
   for (const auto [id, per_s] : table.usual_rates(0, kMostInherited, now)) {
@@ -88,8 +97,8 @@ bool should_inherit(double own_age_s, double other_age_s) {
 }
 
 void learn(const News& news, Histories& histories, Instant now) {
-  for (const auto& told : news.sources()) histories.sources.record({told.id()}, activity_of(told), now);
-  for (const auto& told : news.traits()) histories.baseline.record({told.id()}, activity_of(told), now);
+  record_all<SourceId>(news.sources(), histories.sources, now);
+  record_all<TraitValue>(news.traits(), histories.baseline, now);
   for (const std::uint64_t crowd : news.crowds()) histories.sources.record_crowd({crowd}, now);
   if (!should_inherit(histories.baseline.age_s(), news.usual_traits().age_s())) return;
   inherit(news.usual_sources(), histories.sources, now);

@@ -148,6 +148,13 @@ class HistoryTable {
     }
     return ids;
   }
+  /// Call it a few entries ahead of recording many. A set of entries spans several cache lines.
+  void prefetch(std::uint64_t id) const {
+    constexpr size_t kLineBytes = 64;
+    const auto bytes = std::as_bytes(set_of(id));
+    for (size_t at = 0; at < bytes.size(); at += kLineBytes) __builtin_prefetch(&bytes[at], 1);
+    __builtin_prefetch(&bytes.back(), 1);
+  }
   void restore(UsualRate rate, Instant now) { place(rate.id, now).history = rate.per_s * span_s(); }
   /// Takes on the greater age of another table, whose rates are about to be restored.
   void inherit_age(double age_s) { header_->age_s = std::min(age_s, Entry::kHistoryS); }
