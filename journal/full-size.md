@@ -177,12 +177,12 @@ In order of likely gain, I would make these changes. The gains are estimates.
 | Change | µs a request | Risk |
 | --- | --- | --- |
 | Send the ledger's messages in fewer, fuller datagrams. With 30 gateways of 6 shards each, a shard seldom has two messages for one peer | 30 to 50 at gateways | It adds delay to every keyed request |
-| Look a flow up in one table of the directory, not in each run's | 20 at sites | Low |
-| Prefetch the histories' entries, and send news as flat arrays | 20 at gateways | Low |
+| Look a flow up in one table of the directory, not in each run's | 20 at sites | Low. Done, below |
+| Prefetch the histories' entries, and send news as flat arrays | 20 at gateways | Low. The prefetch is done, below |
 | Prefetch the flows of a batch of packets, and keep one table of flows in a shard | 10 at gateways | Low |
 | Do not compress short answers for the ledger | 10 at gateways | More disk |
 | Reuse a request's objects in place of allocating them | 10 at gateways | Many callers |
-| Keep a peer's lanes in one array | 4 at gateways and 3 at sites | Low |
+| Have `Lane::poll` look up only the busy peers that are due, not all of them in each turn | 4 at gateways and 3 at sites | Low |
 
 Together they would leave a gateway at about 280 µs. The rest of the way to 220 would probably have to come from fuller batches: a shard's 78 µs in the kernel is 27 in the benchmark.
 
@@ -198,6 +198,31 @@ Together they would leave a gateway at about 280 µs. The rest of the way to 220
 
 The prefetch is kept. A gateway among 30 learns of 29 requests for each of its own, so it saves about 9 µs a request, and half as much among 15. That is worked out, and was not seen on a mesh.
 The arena gained nothing here, so it was left out. The benchmark's heap is fresh and the supervisor's is not, so it might yet gain there.
+
+### An index of the directory
+
+`HolderIndex` maps a flow's digest to a tag of the run that holds it, so a lookup searches one table. Where two runs have the same digest, it searches all, as before.
+`bench-directory` holds 4 million flows. Each cell is the range of three runs in nanoseconds, old beside new, on a busy AMD EPYC virtual machine.
+
+| Gateways | Finding a flow, before | After | Closing one and opening another, before | After | Copying one, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 343 to 355 | 554 to 707 | 864 to 1,018 | 573 to 873 | 382 to 485 | 338 to 529 |
+| 15 | 570 to 889 | 591 to 756 | 1,446 to 1,866 | 629 to 951 | 419 to 545 | 369 to 542 |
+| 30 | 1,098 to 2,130 | 624 to 703 | 1,581 to 2,784 | 796 to 860 | 477 to 595 | 454 to 656 |
+
+**It has two costs.** With three gateways a lookup is about 0.3 µs slower, since the index and the table are read one after the other. And every site and gateway needs 64 MB more at 4 million flows.
+I kept it because no cost now grows with the number of gateways, and small meshes have few flows. By these ratios a site among 30 gateways saves about 20 of its 144 µs a request. That is worked out, and was not seen on a mesh.
+
+The steps, with 30 gateways, were measured at different times, so compare each only with the old code beside it.
+
+| Step | Finding, old and new | Closing and opening | Copying | Runs |
+| --- | --- | --- | --- | --- |
+| The index alone | 2,497 and 1,105 | 3,145 and 1,735 | 691 and 881 | Medians of 3 |
+| Prefetch before each lookup, so that a table's control byte and slot are fetched together | 1,996 and 769 | 2,407 and 1,729 | 661 and 994 | 1 |
+| Prefetch an update's changes eight ahead | 1,583 and 652 | 2,492 and 838 | 571 and 473 | Medians of 3 |
+
+I had expected the index to cost two cache misses. It cost four until the second step. Huge pages, tried once through glibc's tunable, took a further quarter off a lookup, and are not used.
+One table for all runs would need neither the second lookup nor the memory. But a snapshot or the forgetting of one run would then walk every run's flows, so it was not built.
 
 ## Why the busiest site refused SYNs
 

@@ -73,6 +73,43 @@ TEST(Directory, MatchesItsGatewayAfterSessionsBreakInMidSnapshot) {
   }
 }
 
+TEST(Directory, FindsWhatASearchOfEveryRunFinds) {
+  constexpr std::uint64_t kFlows = 40;
+  constexpr std::array<std::uint64_t, 6> kRuns = {1, 2, 1ULL << 56, (2ULL << 56) - 1, 7ULL << 60, UINT64_MAX};
+  const auto flow_number = [](std::uint32_t number) {
+    return number % 3 == 0 ? packet::Flow{{1, number}, {2, 0}} : packet::Flow{.client = number};
+  };
+  size_t searches = 0;
+  std::function<void(const packet::Flow&)> check;
+  Directory directory([&](const packet::Flow& flow, const Claim&, bool) { check(flow); });
+  check = [&](const packet::Flow& flow) {
+    std::vector<std::pair<RunId, std::uint32_t>> expected;
+    std::vector<std::pair<RunId, std::uint32_t>> found;
+    for (const auto& [id, run] : directory.runs()) {
+      if (const auto cookie = run.flows.find(flow)) expected.emplace_back(id, *cookie);
+    }
+    for (const Claim& claim : directory.find(flow)) found.emplace_back(claim.run, claim.cookie);
+    ASSERT_EQ(found, expected);
+    searches += expected.size() == 1 ? 1 : 0;
+  };
+  Random random(1);
+  for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
+    const auto gateway = static_cast<std::uint32_t>(random.below(kRuns.size()));
+    const RunId id{kRuns[gateway]};
+    Update update = change(gateway, random.below(4) == 0, flow_number(random.below(kFlows)), random.below(2));
+    update.set_run(id.value);
+    update.set_begins_snapshot(random.below(50) == 0);
+    update.set_ends_snapshot(random.below(20) == 0);
+    directory.apply(update, kNow);
+    if (step % 101 == 0) directory.end_runs({gateway}, kNow);
+    if (step % 53 == 0) directory.begin_session({gateway}, id, kNow);
+    if (step % 211 == 0)
+      directory.forget([](RunId, const auto& run) { return run.ended.has_value(); }, 5, true);
+    check(flow_number(random.below(kFlows)));
+  }
+  EXPECT_GT(searches, 1000) << "too few flows had a single holder";
+}
+
 TEST(Doors, SpillFromNearToFarAndRefuseOnlyWhatNobodyCanBear) {
   const std::vector<std::vector<OpenGateway>> origins = {{{0, {0.5, 0.5}}, {1, {0, 0}}}, {{2, {0.5, 0.6}}}};
   const Doors doors = share_out(origins);

@@ -4,6 +4,12 @@
 
 namespace seawall::flows {
 
+namespace {
+
+constexpr size_t kFetchedAhead = 8;
+
+}  // namespace
+
 void Directory::apply(const Update& update, Instant now) {
   const RunId id{update.run()};
   Run& run = runs_[id];
@@ -17,7 +23,13 @@ void Directory::apply(const Update& update, Instant now) {
   }
   // Older flows stay in force until the snapshot is whole, so a new session costs no packet.
   if (update.begins_snapshot()) run.unconfirmed = run.flows;
-  for (const Change& change : read_changes(update.changes())) {
+  const std::vector<Change> changes = read_changes(update.changes());
+  for (size_t index = 0, fetched = 0; index < changes.size(); ++index) {
+    for (; fetched < std::min(index + kFetchedAhead, changes.size()); ++fetched) {
+      run.flows.prefetch(changes[fetched].flow);
+      holders_.prefetch(changes[fetched].flow);
+    }
+    const Change& change = changes[index];
     if (change.opened) {
       open(id, run, change.flow, change.cookie);
     } else {
@@ -40,16 +52,21 @@ void Directory::open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t
     return claim.cookie == cookie && !runs_.at(claim.run).ended;
   };
   if (run.ended && std::ranges::any_of(find(flow), has_inherited)) return;
-  run.flows.set(flow, cookie);
+  if (run.flows.set(flow, cookie)) holders_.add(flow, id);
   observer_(flow, {id, cookie}, true);
   if (run.ended) return;
   for (auto& [other_id, other] : runs_) {
-    if (other.ended && other.flows.erase(flow)) observer_(flow, {other_id}, false);
+    if (other.ended && other.flows.erase(flow)) note_removal(flow, {other_id});
   }
 }
 
 void Directory::close(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie) {
-  if (run.flows.erase(flow, cookie)) observer_(flow, {id, cookie}, false);
+  if (run.flows.erase(flow, cookie)) note_removal(flow, {id, cookie});
+}
+
+void Directory::note_removal(const packet::Flow& flow, const Claim& claim) {
+  holders_.remove(flow, claim.run);
+  observer_(flow, claim, false);
 }
 
 void Directory::begin_session(NodeId gateway, RunId run, Instant now) {
@@ -80,18 +97,21 @@ void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, 
     Run& run = runs_.at(id);
     count +=
         run.flows.erase_some(most - count, [this, id = id](const packet::Flow& flow, std::uint32_t cookie) {
-          observer_(flow, {id, cookie}, false);
+          note_removal(flow, {id, cookie});
         });
     if (with_runs && run.flows.empty()) runs_.erase(id);
   }
 }
 
 Claims Directory::find(const packet::Flow& flow) const {
-  // Each run costs a cache miss, and this way they overlap.
-  for (const auto& [id, run] : runs_) run.flows.prefetch(flow);
+  // A table's control byte and its slot each cost a cache miss, and a prefetch makes them overlap.
+  holders_.prefetch(flow);
   Claims claims;
-  for (const auto& [id, run] : runs_) {
-    if (const auto cookie = run.flows.find(flow)) claims.push_back({id, *cookie});
+  const auto range = holders_.find(flow);
+  if (!range) return claims;
+  for (auto run = runs_.lower_bound(range->first); run != runs_.end() && run->first <= range->last; ++run) {
+    run->second.flows.prefetch(flow);
+    if (const auto cookie = run->second.flows.find(flow)) claims.push_back({run->first, *cookie});
   }
   return claims;
 }

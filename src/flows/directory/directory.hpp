@@ -13,6 +13,7 @@
 
 #include "filter/cookie.hpp"
 #include "flows/directory/flow_cookies.hpp"
+#include "flows/directory/holder_index.hpp"
 #include "flows/flows.pb.h"
 #include "mesh/mesh.hpp"
 #include "packet/headers.hpp"
@@ -80,9 +81,12 @@ class Directory {
  private:
   void open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie);
   void close(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie);
+  /// Call it after each flow that has left a run's table.
+  void note_removal(const packet::Flow& flow, const Claim& claim);
 
   Observer observer_;
   std::map<RunId, Run> runs_;
+  HolderIndex holders_;
 };
 
 /// An update that says whose it is, and has no changes.

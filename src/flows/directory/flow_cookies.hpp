@@ -18,8 +18,11 @@ class FlowCookies {
   }
 
  public:
-  void set(const packet::Flow& flow, std::uint32_t cookie) {
-    in_family(*this, flow, [=](auto& table, const auto& key) { table.insert_or_assign(key, cookie); });
+  /// Says whether it is new.
+  bool set(const packet::Flow& flow, std::uint32_t cookie) {
+    return in_family(*this, flow, [=](auto& table, const auto& key) {
+      return table.insert_or_assign(key, cookie).second;
+    });
   }
   /// Both say whether it was there. The second leaves a flow that has another cookie.
   bool erase(const packet::Flow& flow) {
