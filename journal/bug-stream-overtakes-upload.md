@@ -17,6 +17,9 @@ A stream costs a second PING. gRPC's server bears two between responses, which t
 Two needless refusals went with it. Streams behind a body that was still coming got 503 after 1.5 s, which now count from its last byte.
 And a 100 that came before the end of a short body had arrived left them waiting for the response.
 
+**Under load.** `tests/independent/versions/run.py shares 2 260` found no swap in 4,289 pairs of streams with `application_http2`, and none in 11,644 with `expect_continue`.
+With `count_on_ack` it found 65 in 9,988. None was behind an upload, and each came as a frozen server woke. An acknowledgement cannot show a freeze, so that stays a known issue.
+
 **Left as it is.** A long request that its client breaks off before its head is confirmed holds nobody back. Otherwise a gRPC stream that is cancelled at once would end its channel.
 
 **Tests.** `test_no_stream_overtakes_an_upload_whose_packets_are_lost` and the two after it in `tests/faults/test_http2.py`, and `Http2.ARequestWaitsBehindABodyForAsLongAsThatKeepsComing`.

@@ -264,6 +264,22 @@ def test_a_stream_runs_behind_the_head_of_an_upload_that_has_paused(confirmation
     assert [receipt.key for receipt in mesh.receipts if receipt.key] == ["first", "upload", "next"]
 
 
+@pytest.mark.parametrize("confirmation", ["expect_continue", pytest.param("count_on_ack", marks=pytest.mark.open_bug(
+    "a host acknowledges what its frozen server has not read"))])
+def test_streams_stay_in_order_at_a_server_that_is_late_to_read_one(confirmation):
+    mesh, parse = start(confirmation=confirmation), Request.parse_request
+
+    def parse_late(request):
+        if b"upload" in request.rfile.peek():
+            until(lambda: mesh.runs("next"), 3)
+        return parse(request)
+    Request.parse_request = parse_late
+    send_pair(100).wait(60)
+    keys = [receipt.key for receipt in mesh.receipts if receipt.key]
+    with excused_if(keys == ["next", "upload"]):
+        assert keys in (["upload", "next"], ["upload"])
+
+
 def test_a_call_waits_for_the_head_of_a_grpc_stream_and_not_for_its_end(channel):
     start()
     rpc, sent = channel(), queue.Queue()
