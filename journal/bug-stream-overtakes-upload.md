@@ -20,6 +20,8 @@ And a 100 that came before the end of a short body had arrived left them waiting
 **Under load.** `tests/independent/versions/run.py shares 2 260` found no swap in 4,289 pairs of streams with `application_http2`, and none in 11,644 with `expect_continue`.
 With `count_on_ack` it found 65 in 9,988. None was behind an upload, and each came as a frozen server woke. An acknowledgement cannot show a freeze, so that stays a known issue.
 
+**A mistake on the way.** The first version asked the stream for that proof after a whole response had given it back to the pool, which may destroy it. That crashed a shard in 4 of 9 repeats of one fault test, and in none of the runs under load.
+
 **Left as it is.** A long request that its client breaks off before its head is confirmed holds nobody back. Otherwise a gRPC stream that is cancelled at once would end its channel.
 
 **Tests.** `test_no_stream_overtakes_an_upload_whose_packets_are_lost` and the two after it in `tests/faults/test_http2.py`, and `Http2.ARequestWaitsBehindABodyForAsLongAsThatKeepsComing`.

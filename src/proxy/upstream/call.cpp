@@ -228,7 +228,8 @@ Task<std::optional<Trouble>> Call::read_head() {
   while (answer_.state() == Parser::State::in_head) {
     if (upload()) deadline = Clock::now() + context_.application_timeout;
     const Io result = try_read();
-    if (on_placed && application_.confirmed_head()) report_placed();
+    // With the final head, the stream may have gone back to its pool.
+    if (on_placed && final_status_ == 0 && application_.confirmed_head()) report_placed();
     if (result == Io::failed) {
       on_application_gave_up();
       co_return Trouble{Refusal::outcome_unknown};
