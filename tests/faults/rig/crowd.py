@@ -21,7 +21,7 @@ from typing import NamedTuple
 
 from rig.application import fullest_second
 from rig.mesh import Mesh, Service
-from rig.network import SERVICE
+from rig.network import SERVICE, SERVICE_IPV6
 from rig.shell import inside, now, require
 
 CAP = 200
@@ -260,11 +260,12 @@ class Connection:
         return bool(self.sock)
 
     async def open(self):
-        self.sock = socket.socket()
+        family, service = (socket.AF_INET6, SERVICE_IPV6) if ":" in self.address else (socket.AF_INET, SERVICE)
+        self.sock = socket.socket(family)
         self.sock.setblocking(False)
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.sock.bind((self.address, 0))
-        await asyncio.get_running_loop().sock_connect(self.sock, (SERVICE, 443))
+        await asyncio.get_running_loop().sock_connect(self.sock, (service, 443))
         self.sock = self.hello.context().wrap_socket(self.sock, server_hostname="pay.example", do_handshake_on_connect=False)
         await when_readable(self.sock, self.sock.do_handshake)
 
@@ -333,9 +334,10 @@ def send(calls, zero):
 
 # Running and judging
 
-def start_mesh(application, extra=""):
+def start_mesh(application, extra="", cap=CAP, **settings):
     """Two gateways. Apart from the partner's address, their settings are the defaults."""
-    mesh = Mesh({"a": ["a1", "a2"]}, services=[Service(port=443, tls="tls")], cap=CAP, extra=f'[gateway]\npartners = ["{PARTNER}/32"]\n{extra}')
+    mesh = Mesh({"a": ["a1", "a2"]}, services=[Service(port=443, tls="tls")], cap=cap, extra=f'[gateway]\npartners = ["{PARTNER}/32"]\n{extra}',
+                **settings)
     mesh.handle_with(application)
     return mesh.up()
 
@@ -372,7 +374,7 @@ def play(mesh, populations, judged_from, calm_until=CALM, watch=None):
         print(f"{name}: {result.served[name]:.1%} of {len(judged)} served, p99 {p99([one.ended_after for one in judged]):.2f} s, "
               f"{dict(collections.Counter(one.label for one in judged).most_common())}; "
               f"generator {cpu:.0%} of a core, p99 {lags[name] * 1000:.0f} ms late")
-    print(f"the application's fullest second: {result.fullest_second} of {CAP}")
+    print(f"the application's fullest second: {result.fullest_second} of {mesh.cap}")
     require(max(lags.values()) < PROMPT / 4, f"the generator was short of CPU: {lags}")
     calm = share_served([outcome for outcomes, _ in runs.values() for outcome in outcomes if outcome.time < calm_until - PROMPT])
     require(calm >= 0.99, f"only {calm:.1%} were served in the calm")
