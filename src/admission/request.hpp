@@ -33,6 +33,7 @@ struct Request {
   bool eager = false;        ///< Its client sent it the moment that it had the last answer.
   bool follows_refusal = false;  ///< That answer was a refusal.
   bool exempt = false;           ///< The operator vouches for the source, so it always has weight 0.
+  bool is_multiplexed = false;   ///< Its connection may carry other requests meanwhile.
   bool may_detour = false;
   bool found_no_application = false;  ///< It had a permit, but no connection could be made.
   std::optional<NodeId> refused_by;   ///< The host of its first detour.

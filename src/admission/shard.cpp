@@ -151,7 +151,7 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
   count_demand(request, weight, 1);
   summary_.guests += request.guest ? 1 : 0;
 
-  const Strain::Relief relief = strain_.relieve(lag, weight);
+  const Strain::Relief relief = strain_.relieve(lag, weight, !request.is_multiplexed && !request.guest);
   counters_.moved += relief.close ? 1 : 0;
   counters_.shed += relief.refuse ? 1 : 0;
   Decision decision{.weight = weight};
@@ -575,7 +575,7 @@ std::optional<Summary> Shard::allow(Allowance allowance, Instant now) {
   allowance_ = std::move(allowance);
   paced_from_ = std::min(kHeavy, allowance_.excess_from());
   unread_.set_services(allowance_.services.size());
-  strain_.tick(kTickPeriod);
+  strain_.tick(kTickPeriod, connections_.size());
   Summary summary = std::exchange(summary_, {});
   summary.opening = strain_.opening();
   summary.sheds = strain_.sheds();

@@ -23,6 +23,10 @@ constexpr int kTicksToBegin = 10;
 /// The backlog of a burst or a pause is at its longest at once. Under overload it grows, tick after tick.
 constexpr int kTicksOfGrowth = 4;
 constexpr double kFastGrowth = 0.1;
+/// Beyond the lag, until a closing shows: its answer's time, and the smoothing of the growth.
+constexpr Duration kClosingShowsAfter = 400ms;
+/// Of what it can serve. The rest of its time works off the backlog.
+constexpr double kLoadLeft = 0.9;
 constexpr int kTicksToEnd = 5;
 constexpr double kLeastChurners = 10;  // handshakes a second
 constexpr double kFewRegulars = 20;    // likewise
@@ -41,15 +45,24 @@ bool comes_due(double& owed, double share) {
 
 }  // namespace
 
-Strain::Relief Strain::relieve(Duration lag, Weight weight) {
+Strain::Relief Strain::relieve(Duration lag, Weight weight, bool is_alone) {
   ++seen_.requests;
   latest_lag_ = lag;
   seen_.longest_lag = std::max(seen_.longest_lag, lag);
   seen_.total_lag += lag;
   seen_.delayed += lag > kDelayed ? 1 : 0;
   seen_.late += lag > kLate ? 1 : 0;
+  Relief relief = relief_for(lag, weight);
+  if (!is_alone) return relief;
+  if (seen_.closed >= most_closings_) relief.close = false;
+  seen_.closed += relief.close ? 1 : 0;
+  return relief;
+}
+
+Strain::Relief Strain::relief_for(Duration lag, Weight weight) {
+  // In a general surge every source is heavy, so refusing them without a backlog would leave nobody served.
   // If refusing them has not been enough, they must come back through the ration of handshakes.
-  if (weight >= level_) return {.refuse = true, .close = ticks_left_ > 0};
+  if (weight >= level_) return lag > kDelayed ? Relief{.refuse = true, .close = ticks_left_ > 0} : Relief();
   seen_.heaviest = std::max(seen_.heaviest, weight);
   if (ticks_left_ == 0) return {};
   if (lag >= kHopeless) return {.refuse = comes_due(refusals_owed_, kRefusedWhenHopeless), .close = true};
@@ -103,7 +116,21 @@ void Strain::watch_regulars(const Seen& seen, Duration elapsed) {
                     (holds_regulars_ || regular_rate_.value > kFewRegulars + fastest_handshakes_ / 2);
 }
 
-void Strain::tick(Duration elapsed) {
+// The lag tells of the load as it was when the oldest request was sent, and each client that is closed in
+// vain costs a handshake. So recent closings are credited in advance. A lag that grows by half a second a
+// second means that half of the load is too much, and the busiest connections are the likeliest to be closed.
+void Strain::plan_closings(const Seen& seen, Duration elapsed, size_t connections) {
+  for (Closings& closings : unfelt_) closings.age += elapsed;
+  if (seen.closed > 0) unfelt_.push_back({.count = seen.closed});
+  while (!unfelt_.empty() && unfelt_.front().age > seen.longest_lag + kClosingShowsAfter) unfelt_.pop_front();
+  double unfelt = 0;
+  for (const Closings& closings : unfelt_) unfelt += closings.count;
+  const double excess = 1 - kLoadLeft * (1 - growth_);
+  most_closings_ =
+      connections == 0 ? HUGE_VAL : excess * (static_cast<double>(connections) + unfelt) - unfelt;
+}
+
+void Strain::tick(Duration elapsed, size_t connections) {
   const Seen seen = std::exchange(seen_, {});
   if (seen.requests == 0) latest_lag_ = {};
   const auto is_common = [&](int count) { return 8 * count > seen.requests; };
@@ -120,6 +147,8 @@ void Strain::tick(Duration elapsed) {
       to_seconds(seen.longest_lag - std::exchange(last_longest_lag_, seen.longest_lag)) / to_seconds(elapsed);
   growth_ += (growth - growth_) / kTicksOfGrowth;
   growing_ticks_ = growth > 0 && is_common(seen.delayed) ? growing_ticks_ + 1 : 0;
+
+  plan_closings(seen, elapsed, connections);
 
   const bool late = is_common(seen.late);
   late_ticks_ = std::clamp(late_ticks_ + (late ? 1 : -1), 0, kTicksToBegin);

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "tests/admission/origins.hpp"
 #include "tests/support/open_bug.hpp"
 
@@ -181,6 +183,53 @@ TEST(Backlog, ThatKeepsGrowingShutsTheDoorAndClosesUntilItShrinks) {
   for (int i = 0; i < 5; ++i) EXPECT_EQ(tick_with(strain, lag += 100ms), 100);
   for (int i = 0; i < 4; ++i) tick_with(strain, lag -= 100ms);
   EXPECT_EQ(tick_with(strain, lag), 0);
+}
+
+/// A shard that answers or refuses 1,000 requests a second, behind a shut door. Each client asks once a
+/// second.
+struct Surge {
+  Surge(size_t clients, Weight weight) : open(clients) {
+    Strain strain;
+    std::deque<Duration> queue;
+    double due = 0;
+    for (Duration now{}; now < 20s; now += 1ms) {
+      for (due += static_cast<double>(open) / 1000; due >= 1; --due) queue.push_back(now);
+      if (now % 100ms == 0ms) strain.tick(100ms, open);
+      if (queue.empty()) continue;
+      last_lag = now - queue.front();
+      longest_lag = std::max(longest_lag, last_lag);
+      queue.pop_front();
+      open -= strain.relieve(last_lag, weight).close && open > 0 ? 1 : 0;
+    }
+  }
+
+  size_t open;
+  Duration last_lag{};
+  Duration longest_lag{};
+};
+
+TEST(Backlog, OfTwiceTheLoadClosesLittleMoreThanHalfOfTheClientsHoweverHeavyTheyAllAre) {
+  for (const Weight weight : {Weight{0}, kHeavy, Weight{6}}) {
+    const Surge surge(2000, weight);
+    EXPECT_GT(surge.open, 750U) << int{weight};
+    EXPECT_LT(surge.longest_lag, 1500ms) << int{weight};
+    EXPECT_LT(surge.last_lag, 500ms) << int{weight};
+  }
+}
+
+TEST(Backlog, ThatIsGoneRefusesNoHeavySource) {
+  Strain strain;
+  for (int i = 0; i < 12; ++i) tick_with(strain, 300ms);
+  EXPECT_TRUE(strain.relieve(300ms, kHeavy).refuse);
+  EXPECT_FALSE(strain.relieve(0ms, kHeavy).refuse);
+}
+
+TEST(Backlog, ClosesForEveryStreamOfASharedConnection) {
+  Strain strain;
+  for (int i = 0; i < 12; ++i) tick_with(strain, 300ms);
+  strain.tick(100ms, 1);
+  for (int i = 0; i < 100; ++i) EXPECT_TRUE(strain.relieve(1s, 0, false).close);
+  EXPECT_FALSE(strain.relieve(1s, 0).close);
 }
 
 TEST(Backlog, OfAPauseClosesNothing) {

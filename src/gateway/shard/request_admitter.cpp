@@ -393,6 +393,7 @@ admission::Request RequestAdmitter::describe(const proxy::Query& query, Instant 
           .eager = query.eager && !query.certified,
           .follows_refusal = query.follows_refusal,
           .exempt = is_protected_(query.client),
+          .is_multiplexed = query.head != nullptr && query.head->version == 20,
           .may_detour = !is_guest && !query.is_passthrough,
           .found_no_application = query.found_no_application,
           .refused_by = query.refused_by ? std::optional(mesh::Address::from_number(*query.refused_by).node)
