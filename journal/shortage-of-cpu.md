@@ -51,6 +51,40 @@ In a model of the queue, an integral gain of 1 lost up to 9% once the door took 
 | Added to their p99, in ms | 102, 11, 3,372 | 23, 59, and a p99 of 273 after a disturbed start |
 | Newcomers that were reset | 2,084, 884, 2,519 | 594, 626, 1,062 |
 
+## A general surge
+
+A gateway answered 0.51 to 0.57 of its peak from 4 to 9 s into twice the load. We guessed that it closed too many connections because it goes by the wait at the head of its queue, which is a second old.
+That was half of it. We printed one shard's counts at each tick, with 20,000 connections. We have no profile by function, since our one recording missed the overload.
+
+1. When all clients double their rate, all are beyond their history, and so all are heavy. Two late ticks cut off every heavy weight, and the shard refused and closed every request. Few reached the gradual rule for light ones.
+2. It went on refusing for 2 s after the backlog had gone, and only 1,250 connections were left. Winning the others back took most of the core, at 1,000 to 1,600 handshakes a second.
+
+Closing on the fast path and gathered handshakes were suspected too. We did not test them, since the trace explained the loss. With `--seconds 2` the clients have a longer history and the window is later, and the old code answered 8,800 to 10,400 a second on one core.
+
+A wait that grows by g seconds a second means that the share g of the load is too much. A shard now closes that share of its connections, and a tenth of the rest. It credits each closing until it can show in the wait.
+It also refuses a heavy source only while work waits.
+
+| One shard on a busy machine, one or two runs each | Connections left of 20,000 |
+| --- | --- |
+| Before | 1,250 |
+| The limit on closings, for light sources only | 1,760 |
+| For heavy sources too, counting a refusal as half an answer, and no refusals without a backlog | 5,400, 3,200 |
+
+We then dropped the discount for refusals, because the wait kept growing while everything was refused and closed. We also tried to lift the limit once requests wait 1 s, for fear of streams that share a connection.
+A model of the queue reaches 1.3 s at twice the load, and then closed everybody. So streams and guests are simply left out of the limit.
+
+The final code ran beside the old on a quiet 32-core machine, 14 cores each, and the two swapped cores after each run. Each had two shards, 40,000 connections and 16 sites, and found its own peak.
+
+| Three runs | Before | After |
+| --- | --- | --- |
+| The peak that was found, in requests/s | 15,000, 14,000, 17,000 | 15,500, 20,200, 18,100 |
+| Answered from 1 to 4 s, in requests/s | 1,300, 24,200, 2,700 | 4,100, 23,700, 7,400 |
+| Answered from 4 to 9 s | 7,700, 23,100, 11,700 | 11,700, 22,600, 14,500 |
+| That, as a share of the peak | 0.51, 1.65, 0.69 | 0.75, 1.12, 0.80 |
+| Handshakes in those 5 s | 10,000, 2,700, 11,000 | 5,800, 5,700, 7,100 |
+
+The second pair could carry about 23,000, so the old code's peak was found far too low and it was hardly overloaded. The two changes were not measured apart, and the starved shard was not measured again.
+
 ## The lab on full cores
 
 `quiet.toml` with 7 sites, 3 gateways and no rule changes filled 4 cores at 6,000 requests a second, and was 99.9% on time. At 13,600, one run each:
@@ -69,6 +103,7 @@ The clients' retries took up to 1.5 of those cores. Late refusals rose, probably
   Its shards were healthy, so their packets could count as signs of life. Its own lateness does not reach the door either.
 - **Starved voters have no clear peak**, since their batches grow. Two runs answered 1.8 and 1.6 times the peak that was found, but the second refused every request for 8 s.
 - **The planner is not told.** Lowering the site's `capacity_pps` to what it carries would do that. But a flood's packets cost far less than clean ones, so the planner could withdraw a sound site. It needs a separate capacity for clean packets.
-- **A shard closes too many connections at first.** It goes by the wait at the head of its queue, which is a second old. The queue's length would show the effect sooner.
+- **A general surge still misses 90% in its first seconds.** Heavy sources are refused all together until the backlog is gone, and the door then opens so wide that returning clients can cause a second backlog.
+  Refusing only the excess share of the heaviest weight, and starting the valve narrower, are untried. So is a limit on closing HTTP/2 connections, which needs a request to name its connection.
 - An overloaded site halves the limit on each source ten times even if no source is heavy, and takes 20 s to restore it.
 - A gateway that is full of pools still resets further handshakes, and cannot count the time that a request spent at a site.
