@@ -33,7 +33,6 @@ The README lists the open bugs that have a test. Model testers and the developer
 | A repeat under another token gets 409 | The stored answer may be another user's |
 | Anonymous clients at one address can read each other's answers | Their requests are equal in all that a gateway or an application can see |
 | Certificates with one subject and no SPIFFE ID share their keys, as do those with no subject and a name in common. Neither reads the other's answer | Their other names may change at a renewal, and a retry would then run twice |
-| A dead gateway's share of the cap stays unused | It may be only frozen |
 | A dead gateway's connections are reset | Their TCP and TLS state died with it |
 | A plain list that is cut between entries looks whole | The format has no end mark |
 | Damage to the store from before the upgrade is not seen | 0.2.0 kept nothing to compare it with |
@@ -45,6 +44,14 @@ The README lists the open bugs that have a test. Model testers and the developer
 | Bots that behave like clients are served | Only the application knows its accounts |
 | One network larger than any site hurts its neighbours | BGP cannot split a network |
 
-## A gateway's restart at peak
+## Seen once, and not traced
 
-It gave 8 and 23 requests a 503 in two runs, and the 8 broke promise 3. No payment failed. See [handing-connections-over.md](handing-connections-over.md).
+| Where | What |
+| --- | --- |
+| The mission with 40% on IPv6, seed 613 | 97.0% on time, with a p99.9 wait of 69 s. A second run gave 98.3% and 10 s |
+| The mission on seed 8202 | One hung connection in 1,219. It did not come again |
+| `test_the_cap_holds_when_a_gateway_reboots`, on full cores | 101 requests in a second, under a cap of 100. The likely cause is [the window before a crash](../docs/cap.md#limits) |
+| `over-cap` with HTTP/2, on full cores | 30 conflicts on unused keys, in a run that was invalid |
+| `scenarios/failures` | Only 91 to 94% of the cap was used under excess demand |
+
+The lab's judge starts a stream's 2 s when its turn comes, so it does not see [streams that wait too long in line](independent-check.md).
