@@ -1,3 +1,4 @@
+/* eslint-env node */
 // application.js ORIGIN KIND: logs every head and every run, and removes no duplicates.
 // KIND is `plain` or `fickle` for HTTP/2, and `http1` or `behind` (nginx) for HTTP/1.1.
 const crypto = require('crypto'), fs = require('fs'), http = require('http'), http2 = require('http2');
@@ -53,7 +54,7 @@ function withPingsLast(socket) {
   };
   const inner = new Duplex({read() {}, write(chunk, _, done) {
     unsent = Buffer.concat([unsent, chunk]);
-    timer ??= setTimeout(flush, 3);
+    if (!timer) timer = setTimeout(flush, 3);
     done();
   }});
   inner.on('error', () => {}).on('close', () => setTimeout(() => socket.end(), 10)).on('finish', () => inner.destroy());

@@ -1,3 +1,4 @@
+/* eslint-env node */
 // client.js RATE SECONDS: pays over both families and both versions, and logs every attempt.
 // A retry, a race or a repeat takes any other connection. A few connections are far busier than the rest.
 const fs = require('fs'), http2 = require('http2'), https = require('https'), tls = require('tls');

@@ -1,3 +1,4 @@
+/* eslint-env node */
 const crypto = require('crypto'), fs = require('fs');
 
 exports.now = () => Number(process.hrtime.bigint()) / 1e9;
