@@ -169,6 +169,33 @@ void expect_agreement(Rig& rig, const rules::ReferenceMatcher& reference, Draws&
   ASSERT_EQ(decider >> 32, expected ? expected->rate_pps : 0);
 }
 
+void expect_agreement_through_changes(Rig& small, uint64_t seed, int& refusals) {
+  RuleWriter& writer = small.tables().rules();
+  Draws draws(seed, seed <= 6 ? 0 : seed <= 8 ? 0.5 : 1);
+  rules::ReferenceMatcher in_force;
+  for (uint64_t version = 1; version <= 200; ++version) {
+    rules::ReferenceMatcher next = in_force;
+    for (uint64_t left = draws.random().below(40); left > 0; --left) {
+      if (draws.random().chance(0.001)) {
+        writer.reset();
+        next = {};
+      }
+      const Change change = draws.change(next);
+      writer.stage(std::array{change});
+      next.apply(change);
+    }
+    ASSERT_NO_FATAL_FAILURE(expect_agreement(small, in_force, draws)) << "staged changes must not show";
+    if (fits(next, capacity_for(seed))) {
+      writer.commit({version});
+      in_force = next;
+    } else {
+      ASSERT_THROW(writer.commit({version}), Error);
+      ++refusals;
+    }
+    ASSERT_NO_FATAL_FAILURE(expect_agreement(small, in_force, draws));
+  }
+}
+
 class RuleTables : public BothEngines {};
 ON_BOTH_ENGINES(RuleTables);
 
@@ -177,32 +204,33 @@ TEST_P(RuleTables, AgreeWithTheReferenceThroughAnyChanges) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SCOPED_TRACE(seed);
     Rig small(GetParam(), capacity_for(seed));
-    RuleWriter& writer = small.tables().rules();
-    Draws draws(seed, seed <= 6 ? 0 : seed <= 8 ? 0.5 : 1);
-    rules::ReferenceMatcher in_force;
-    for (uint64_t version = 1; version <= 200; ++version) {
-      rules::ReferenceMatcher next = in_force;
-      for (uint64_t left = draws.random().below(40); left > 0; --left) {
-        if (draws.random().chance(0.001)) {
-          writer.reset();
-          next = {};
-        }
-        const Change change = draws.change(next);
-        writer.stage(std::array{change});
-        next.apply(change);
-      }
-      ASSERT_NO_FATAL_FAILURE(expect_agreement(small, in_force, draws)) << "staged changes must not show";
-      if (fits(next, capacity_for(seed))) {
-        writer.commit({version});
-        in_force = next;
-      } else {
-        ASSERT_THROW(writer.commit({version}), Error);
-        ++refusals;
-      }
-      ASSERT_NO_FATAL_FAILURE(expect_agreement(small, in_force, draws));
-    }
+    ASSERT_NO_FATAL_FAILURE(expect_agreement_through_changes(small, seed, refusals));
   }
   EXPECT_GT(refusals, 0);
+}
+
+TEST_P(RuleTables, AgreeUnderASecretThatGivesCountRulesNeighbouringCells) {
+  constexpr uint64_t kSeed = 1;
+  Rig small(GetParam(), capacity_for(kSeed));
+  small.tables().state().geometry.secret = 13343632831582998215U;
+  int refusals = 0;
+  expect_agreement_through_changes(small, kSeed, refusals);
+}
+
+TEST_P(RuleTables, CountEachRuleApartWithHalfOfTheCellsTaken) {
+  constexpr uint32_t kRules = 1U << (kCountCellBits - 1);
+  Rig site(GetParam(), {.rules = kRules});
+  site.tables().state().geometry.secret = 0x2545f4914f6cdd1d;
+  std::vector<Change> changes;
+  std::vector<packet::Flow> flows(kRules, kFlow6);
+  for (packet::Flow& flow : flows) {
+    flow.client.low += changes.size();
+    changes.push_back({{{Prefix(ip_address_of(flow.client), 128)}, Action::count}});
+  }
+  site.apply(changes);
+  for (const packet::Flow& flow : flows) site.verdict(syn(flow));
+  EXPECT_EQ(std::ranges::count(site.tables().rules().counts(), 1U, &RuleCount::packets), kRules);
+  EXPECT_EQ(site.tables().state().scratch.uncounted_packets, 0U);
 }
 
 TEST_P(RuleTables, ApplyToEstablishedFlowsAndHandshakes) {

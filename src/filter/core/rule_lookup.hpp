@@ -192,15 +192,18 @@ uint64_t candidate_sizes(const Memory& memory, RulesWord word, uint32_t source) 
   return sizes;
 }
 
-constexpr uint32_t kCountProbes = 4;
+/// A rule takes the first free cell of its own sequence. The stride is odd, so no cell comes twice.
 inline CountCell& count_cell(State& state, uint64_t key, uint32_t step) {
-  const uint64_t home = scatter(state.geometry.secret, key) >> (64 - kCountCellBits);
-  return state.scratch.counts[(home + step) & ((1U << kCountCellBits) - 1)];
+  // One round is nearly linear in these keys, so some secrets would crowd related prefixes together.
+  const uint64_t hash = scatter(state.geometry.secret, scatter(state.geometry.secret, key));
+  const uint64_t stride = hash >> 32 | 1;
+  return state.scratch.counts[((hash >> (64 - kCountCellBits)) + step * stride) % (1U << kCountCellBits)];
 }
 
 inline void count_hit(State& state, uint64_t key) {
   uint64_t* packets = &state.scratch.uncounted_packets;
-  for (uint32_t step = 0; step < kCountProbes; ++step) {
+#pragma nounroll
+  for (uint32_t step = 0; step < kMaxProbes; ++step) {
     CountCell& cell = count_cell(state, key, step);
     uint64_t owner = load(cell.rule);
     if (owner == 0) owner = __sync_val_compare_and_swap(&cell.rule, 0, key);
@@ -230,12 +233,12 @@ Decider consult_prefix(const Memory& memory, RulesWord word, uint64_t key, const
       if (detail.ruling != Ruling::count) {
         return uint64_t{detail.rate_pps} << 32 | number << kRulingBits | static_cast<uint8_t>(detail.ruling);
       }
-      count_hit(memory.state(), count_key(key, number));
+      memory.count_hit(count_key(key, number));
     }
     number = detail.next;
   }
   if (ruling_of(entry) != Ruling::count) return static_cast<uint8_t>(ruling_of(entry));
-  count_hit(memory.state(), count_key(key, 0));
+  memory.count_hit(count_key(key, 0));
   return 0;
 }
 

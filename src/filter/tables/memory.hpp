@@ -77,6 +77,7 @@ class Memory {
                                               uint64_t weight, uint64_t now_ns) const {
     return filter::meter_syn(*this, network, provider, syn_hash, weight, now_ns);
   }
+  void count_hit(uint64_t key) const { filter::count_hit(state(), key); }
   [[nodiscard]] Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) const {
     return filter::consult_prefix(*this, word, key, facts);
   }

@@ -5,6 +5,17 @@
 #include "base/error.hpp"
 
 namespace seawall::filter {
+namespace {
+
+/// A rule can have several cells, since it takes any that is freed before its own.
+template <class Visit>
+void for_each_cell(State& state, uint64_t key, Visit visit) {
+  for (uint32_t step = 0; step < kMaxProbes; ++step) {
+    if (CountCell& cell = count_cell(state, key, step); load(cell.rule) == key) visit(cell);
+  }
+}
+
+}  // namespace
 
 RuleWriter::RuleWriter(Memory memory, rules::Capacity capacity)
     : memory_(memory),
@@ -79,12 +90,7 @@ void RuleWriter::forget_counts(const std::optional<std::vector<uint64_t>>& keys)
     for (CountCell& cell : memory_.state().scratch.counts) release(cell);
     return;
   }
-  for (const uint64_t key : *keys) {
-    for (uint32_t step = 0; step < kCountProbes; ++step) {
-      CountCell& cell = count_cell(memory_.state(), key, step);
-      if (load(cell.rule) == key) release(cell);
-    }
-  }
+  for (const uint64_t key : *keys) for_each_cell(memory_.state(), key, release);
 }
 
 void RuleWriter::for_each(const std::function<void(const rules::Rule&)>& visit) const {
@@ -95,11 +101,9 @@ std::vector<RuleCount> RuleWriter::counts() const {
   std::vector<RuleCount> counts;
   if (!rules_in_force(memory_.state()).has(RulesWord::kAnyCountRule)) return counts;
   in_force().for_each([&](const rules::Rule& rule, uint64_t key) {
+    if (rule.action != rules::Action::count) return;
     uint64_t packets = 0;
-    for (uint32_t step = 0; rule.action == rules::Action::count && step < kCountProbes; ++step) {
-      const CountCell& cell = count_cell(memory_.state(), key, step);
-      if (load(cell.rule) == key) packets += load(cell.packets);
-    }
+    for_each_cell(memory_.state(), key, [&](const CountCell& cell) { packets += load(cell.packets); });
     if (packets != 0) counts.push_back({rule, packets});
   });
   return counts;

@@ -14,6 +14,7 @@ SEAWALL_MAP(seawall_lines, BPF_MAP_TYPE_ARRAY, 1, BPF_F_MMAPABLE, 4, sizeof(seaw
 
 // The verifier checks a global function once, and not once for each path that leads to it. But a call is dear
 // on processors that guard their returns, so the common paths make none.
+uint64_t seawall_count_hit(uint64_t key);
 uint64_t seawall_consult_prefix(uint64_t rules_word, uint64_t key, const seawall::filter::Facts* facts);
 uint64_t seawall_search_rules(uint64_t rules_word, uint32_t source, uint64_t sizes,
                               const seawall::filter::Facts* facts);
@@ -68,6 +69,7 @@ struct XdpMemory {
                         uint64_t now_ns) {
     return seawall_meter_syn(network, provider, syn_hash, weight, now_ns) != 0;
   }
+  static void count_hit(uint64_t key) { seawall_count_hit(key); }
   static Decider consult_prefix(RulesWord word, uint64_t key, const Facts& facts) {
     return seawall_consult_prefix(word.bits, key, &facts);
   }
@@ -93,6 +95,12 @@ struct XdpMemory {
 }  // namespace seawall::filter
 
 extern "C" {
+[[gnu::noinline]] uint64_t seawall_count_hit(uint64_t key) {
+  using namespace seawall::filter;
+  count_hit(XdpMemory::state(), key);
+  return opaque(uint64_t{0});
+}
+
 [[gnu::noinline]] uint64_t seawall_consult_prefix(uint64_t rules_word, uint64_t key,
                                                   const seawall::filter::Facts* facts) {
   using namespace seawall::filter;
