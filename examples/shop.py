@@ -1,4 +1,4 @@
-"""A server for docs/tutorial.md. Every POST is a charge. Usage: python3 shop.py PORT"""
+"""A server for docs/start/tutorial.md. Every POST is a charge. Usage: python3 shop.py PORT"""
 import itertools
 import json
 import sys

@@ -6,18 +6,18 @@ The README lists the open bugs that have a test. Model testers and the developer
 
 | Part | Bug |
 | --- | --- |
-| Keys | A retry runs again if every disk is lost and the operator [founds the mesh as a new one](founding.md) from an early snapshot of their own files |
+| Keys | A retry runs again if every disk is lost and the operator [founds the mesh as a new one](decisions/ledger/founding.md) from an early snapshot of their own files |
 | Keys | A retry runs again if containers or virtual machines that make a majority are restored together, if a lone gateway is restored with every node that knew of its later keys, or if an upgrade from before 0.3.0 both replaces `ledger.key` and adds another mesh's disk |
-| Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bug-chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
-| Applications | If servers of different kinds answer at one address at once, [the trial](trial-of-unread-bodies.md) may see only the sound one. A payment behind an unread body can then get the other's error |
+| Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bugs/ledger/chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
+| Applications | If servers of different kinds answer at one address at once, [the trial](decisions/proxy/trial-of-unread-bodies.md) may see only the sound one. A payment behind an unread body can then get the other's error |
 | Hiding and security | `nft flush ruleset` on a site removes the table that keeps the mesh's addresses off its uplinks. A running daemon puts it back in about 0.2 s |
 | Hiding and security | An archive that changes, and keeps its size and strong validator, can escape the search of a far range. A client can keep eight reads of up to 1 GiB going at each worker by asking for far ranges |
 | Store | One panic of etcd is unexplained, and has not come again |
-| Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. On full cores, [resets came late](bug-recovery-on-full-cores.md) after an outage |
-| Hiding and security | [See why](what-hiding-and-filtering-cannot-do.md) host names pass, and more |
-| Sites | [Some cards](what-a-site-cannot-know.md) hide headers from the filter. A test needs such a card |
+| Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. On full cores, [resets came late](bugs/admission/recovery-on-full-cores.md) after an outage |
+| Hiding and security | [See why](decisions/hiding/what-hiding-and-filtering-cannot-do.md) host names pass, and more |
+| Sites | [Some cards](decisions/site/what-a-site-cannot-know.md) hide headers from the filter. A test needs such a card |
 
-[The judges](what-the-judges-allow.md) still allow things that the promises do not. [The work that was set aside](unreleased-work.md) names a few more bugs.
+[The judges](decisions/lab/what-the-judges-allow.md) still allow things that the promises do not. [The work that was set aside](decisions/project/unreleased-work.md) names a few more bugs.
 
 ## No bugs
 
@@ -36,7 +36,7 @@ The README lists the open bugs that have a test. Model testers and the developer
 | A dead gateway's connections are reset | Their TCP and TLS state died with it |
 | A plain list that is cut between entries looks whole | The format has no end mark |
 | Damage to the store from before the upgrade is not seen | 0.2.0 kept nothing to compare it with |
-| A command that got no answer may still run | [Its controller may freeze](bug-frozen-controller-runs-a-call-late.md) just after its last look at the caller |
+| A command that got no answer may still run | [Its controller may freeze](bugs/operation/frozen-controller-runs-a-call-late.md) just after its last look at the caller |
 | Changes since the backup are lost with most controllers' disks | No copy is left |
 | Without the controllers and half of the gateways, sites withdraw | They could not keep the promise on rules |
 | Masking confirms a guessed address | Any change that depends on the secret does |
@@ -50,8 +50,8 @@ The README lists the open bugs that have a test. Model testers and the developer
 | --- | --- |
 | The mission with 40% on IPv6, seed 613 | 97.0% on time, with a p99.9 wait of 69 s. A second run gave 98.3% and 10 s |
 | The mission on seed 8202 | One hung connection in 1,219. It did not come again |
-| `test_the_cap_holds_when_a_gateway_reboots`, on full cores | 101 requests in a second, under a cap of 100. The likely cause is [the window before a crash](../docs/cap.md#limits) |
+| `test_the_cap_holds_when_a_gateway_reboots`, on full cores | 101 requests in a second, under a cap of 100. The likely cause is [the window before a crash](../docs/internals/cap.md#limits) |
 | `over-cap` with HTTP/2, on full cores | 30 conflicts on unused keys, in a run that was invalid |
 | `scenarios/failures` | Only 91 to 94% of the cap was used under excess demand |
 
-The lab's judge starts a stream's 2 s when its turn comes, so it does not see [streams that wait too long in line](independent-check.md).
+The lab's judge starts a stream's 2 s when its turn comes, so it does not see [streams that wait too long in line](measurements/independent-check.md).

@@ -5,9 +5,9 @@ set(here ${CMAKE_CURRENT_BINARY_DIR})
 add_custom_command(OUTPUT seawall.8.gz COMMAND seawall manual | gzip -9n > seawall.8.gz DEPENDS seawall)
 add_custom_command(
   OUTPUT seawall-mesh.toml.5.gz
-  COMMAND lowdown -s -Tman -M title=SEAWALL-MESH.TOML -M section=5 ${PROJECT_SOURCE_DIR}/docs/configuration.md
+  COMMAND lowdown -s -Tman -M title=SEAWALL-MESH.TOML -M section=5 ${PROJECT_SOURCE_DIR}/docs/reference/configuration.md
           | gzip -9n > seawall-mesh.toml.5.gz
-  DEPENDS ${PROJECT_SOURCE_DIR}/docs/configuration.md)
+  DEPENDS ${PROJECT_SOURCE_DIR}/docs/reference/configuration.md)
 add_custom_target(manual ALL DEPENDS seawall.8.gz seawall-mesh.toml.5.gz)
 
 function(add_unit role preserve_runtime kill_mode capabilities)

@@ -1,4 +1,4 @@
-// The flow directory against a tag in the sequence number, at the mission's size. journal/flow-directory.md
+// The flow directory against a tag in the sequence number, at the mission's size. journal/decisions/flows/flow-directory.md
 // has the outcome.
 #include <fmt/format.h>
 #include <malloc.h>

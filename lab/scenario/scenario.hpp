@@ -1,6 +1,6 @@
 // A scenario describes the world, never the system: the internet, the demand, the attacks and the faults.
 // Values are in full-size units, as in the file; whoever uses one divides it by the lab's scale. Times are
-// seconds from the moment all clients are connected. docs/scenarios.md explains every key.
+// seconds from the moment all clients are connected. docs/lab/scenarios.md explains every key.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// What a gateway's API says about traits. docs/request-floods.md lists the fields.
+// What a gateway's API says about traits. docs/operating/request-floods.md lists the fields.
 #pragma once
 
 #include "admission/trait_watch.hpp"

@@ -6,7 +6,7 @@ namespace seawall::attacks {
 namespace {
 
 // Scanners, and the stray packets of a gateway that has died, stay below these. See
-// journal/attack-reports.md.
+// journal/decisions/operation/attack-reports.md.
 constexpr double kLeastFloodPackets = 1000;
 constexpr double kNoiseAtAMachine = 200;
 constexpr double kLeastFloodShare = 0.5;  // of the clean packets

@@ -135,7 +135,7 @@ Table describe_futile_retries(const Json& mesh) {
   if (lines.empty()) return lines;
   lines.push_back({"Such retries cannot succeed. Have the application or its rate limiter add the header"});
   lines.push_back(
-      {"`Seawall-Not-Run: true` when it refuses a request without acting on it; see docs/keys.md."});
+      {"`Seawall-Not-Run: true` when it refuses a request without acting on it; see docs/integrating/keys.md."});
   lines.push_back({"If one that is stored did not run, `seawall ledger resolve KEY not-run` frees its key."});
   return lines;
 }
@@ -152,7 +152,7 @@ Table describe_slow_confirmations(const Json& mesh) {
           {"Set `application_http2 = true` for the service if its server speaks HTTP/2, or `expect_continue "
            "= true` "
            "if it bears that, or else `count_on_ack = true`."},
-          {"docs/cap.md says what each gives up."}};
+          {"docs/internals/cap.md says what each gives up."}};
 }
 
 std::string condition_of(const Json& mesh, size_t unready) {

@@ -32,7 +32,7 @@ struct BgpSettings {
   /// If given, a prepend of N sends the Nth of these (or the last) and leaves the path alone.
   std::vector<Community> prepend_communities;
   /// The most Flowspec rules (RFC 8955) that it takes. Off by default, because a provider must agree to them,
-  /// and may end a session that sends too many. journal/flowspec.md has what they gain.
+  /// and may end a session that sends too many. journal/decisions/site/flowspec.md has what they gain.
   std::uint32_t flowspec_rules = 0;
 };
 

@@ -54,14 +54,14 @@ struct ApplicationSettings {
   bool expect_continue = false;
   /// Lets any slow server use about 97% of the cap. It is off because a server that was frozen then wakes to
   /// more than the cap. Turn it on for one that bears that, and not `expect_continue`.
-  /// See journal/counting-on-acknowledgements.md.
+  /// See journal/decisions/admission/counting-on-acknowledgements.md.
   bool count_on_ack = false;
   /// Offers clients HTTP/2. It is off because keeping a connection's streams in order needs an early
   /// confirmation, and no kind suits every server. Turn it on once one is set. See
-  /// journal/http2-from-clients.md.
+  /// journal/decisions/proxy/http2-from-clients.md.
   bool http2 = false;
   /// Speaks HTTP/2 to the applications, which gRPC needs, and which confirms each request early. It is off
-  /// because no trial tells whether a server bears it. See journal/http2-to-applications.md.
+  /// because no trial tells whether a server bears it. See journal/decisions/proxy/http2-to-applications.md.
   bool application_http2 = false;
   bool hiding = true;
   std::vector<IpAddress> hidden_addresses;  ///< Besides the gateway's, like the next.

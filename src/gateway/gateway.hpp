@@ -1,4 +1,4 @@
-// The gateway daemon. docs/gateway.md follows a request through it.
+// The gateway daemon. docs/internals/gateway.md follows a request through it.
 #pragma once
 
 #include "node/node.hpp"

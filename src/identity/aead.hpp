@@ -1,7 +1,7 @@
 // Authenticated encryption under one key, for the mesh's packets and for TLS records.
 //
 // It calls Intel's IPsec library, because OpenSSL 3 spends longer on finding a call's parameters than on
-// encrypting a packet (journal/one-aead.md).
+// encrypting a packet (journal/decisions/mesh/one-aead.md).
 #pragma once
 
 #include <array>

@@ -1,5 +1,5 @@
 // Finds a request's place in a chain of redirects, whose steps share one idempotency key. Any step may have
-// paid, so a request that fits none is never told to take a new key. journal/bug-chain-advises-a-new-key.md
+// paid, so a request that fits none is never told to take a new key. journal/bugs/ledger/chain-advises-a-new-key.md
 // says why.
 #pragma once
 

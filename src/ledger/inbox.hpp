@@ -2,7 +2,7 @@
 //
 // A bundle is small enough to stay in the processor's cache from its parsing to its write, and its memory is
 // used again. Without that, a backlog makes commits so large that every byte lands on a fresh page, and the
-// voter slows down just when it is behind (journal/ledger-under-load.md).
+// voter slows down just when it is behind (journal/decisions/ledger/ledger-under-load.md).
 #pragma once
 
 #include <deque>

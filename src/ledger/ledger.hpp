@@ -1,5 +1,5 @@
 // The retry ledger: a request with an Idempotency-Key reaches an application at most once, at whichever
-// origin its retries arrive. docs/ledger.md has the design.
+// origin its retries arrive. docs/internals/ledger.md has the design.
 #pragma once
 
 #include <functional>

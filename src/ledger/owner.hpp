@@ -23,7 +23,7 @@ constexpr Duration kOwnerTick = 100ms;
 /// Under load, all of this long goes to each voter as one batch, unless that fills sooner.
 constexpr Duration kOwnerFlush = 500us;
 /// With many owners in the mesh it is longer, so that a voter gets at most about 25,000 batches a second.
-/// Each costs it as much as three claims, and it cannot keep up with 100,000 (journal/ledger-under-load.md).
+/// Each costs it as much as three claims, and it cannot keep up with 100,000 (journal/decisions/ledger/ledger-under-load.md).
 constexpr Duration flush_period(size_t owners_in_mesh) {
   return std::clamp<Duration>(owners_in_mesh * 40us, kOwnerFlush, 20ms);
 }

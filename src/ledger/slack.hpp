@@ -1,6 +1,6 @@
 // How long an owner's batch for each voter may gather. A claim waits for the furthest voter of its nearest
 // quorum. One that is much nearer would vote early, and one that is much further too late to count, so
-// both can be sent fewer and larger batches (journal/batching-by-round-trip.md).
+// both can be sent fewer and larger batches (journal/decisions/mesh/batching-by-round-trip.md).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

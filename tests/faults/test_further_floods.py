@@ -1,6 +1,6 @@
 """Floods of real requests, written by a model tester who had not seen the defence. Settings are the defaults.
 
-Each runs beside an ordinary day's customers, and is judged from 10 s after it begins. journal/further-floods.md has the figures.
+Each runs beside an ordinary day's customers, and is judged from 10 s after it begins. journal/measurements/further-floods.md has the figures.
 """
 import time
 

@@ -1,6 +1,6 @@
 """Each history here sends a gateway the bytes of an open bug in test_repeats.py, and needs the opposite outcome.
 
-Whatever makes that test pass fails its twin. journal/what-the-ledger-cannot-know.md says why this side is chosen.
+Whatever makes that test pass fails its twin. journal/decisions/ledger/what-the-ledger-cannot-know.md says why this side is chosen.
 """
 import time
 

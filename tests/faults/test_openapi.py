@@ -1,4 +1,4 @@
-"""docs/openapi.yaml against a running mesh."""
+"""docs/reference/openapi.yaml against a running mesh."""
 import json
 import re
 import shlex
@@ -11,7 +11,7 @@ import yaml
 from rig.mesh import Mesh
 from rig.shell import SOURCE, sh
 
-SPEC = yaml.safe_load((SOURCE / "docs/openapi.yaml").read_text())
+SPEC = yaml.safe_load((SOURCE / "docs/reference/openapi.yaml").read_text())
 OPERATIONS = [(method.upper(), path, operation) for path, item in SPEC["paths"].items() for method, operation in item.items() if method != "parameters"]
 NODES = {"controller": "c-1", "gateway": "a1", "site": "s1"}
 

@@ -59,7 +59,7 @@ def test_each_key_gets_the_outcome_of_its_row_and_the_rest_stay_lost():
 
 
 def test_the_manuals_script_resolves_each_key_of_its_own_account():
-    mesh, manual = Mesh(extra=ACCOUNTS).up(), (Path(__file__).parents[2] / "docs/lost-outcomes.md").read_text()
+    mesh, manual = Mesh(extra=ACCOUNTS).up(), (Path(__file__).parents[2] / "docs/operating/lost-outcomes.md").read_text()
     for account in "AB":
         mesh.lose(["order-1", "order-2"], headers={"Account": account})
     Path("records.json").write_text(json.dumps({"A": {"order-1": "done"}, "B": {"order-1": "not-run", "order-2": "done"}}))

@@ -1,4 +1,4 @@
-"""Runs the commands of docs/tutorial.md as they stand."""
+"""Runs the commands of docs/start/tutorial.md as they stand."""
 import re
 from pathlib import Path
 
@@ -9,7 +9,7 @@ from rig.shell import BUILD, SOURCE, require, run, sh, spawn, until
 
 @pytest.mark.slow
 def test_the_tutorial_works():
-    Path("tutorial.sh").write_text("".join(re.findall(r"```sh\n(.*?)```", (SOURCE / "docs/tutorial.md").read_text(), re.S)))
+    Path("tutorial.sh").write_text("".join(re.findall(r"```sh\n(.*?)```", (SOURCE / "docs/start/tutorial.md").read_text(), re.S)))
     sh(f"ln -s {BUILD} build")
     follow = "SEAWALL_LAB_HOME=$PWD/labs bash -e tutorial.sh"
     code, text = run(follow)

@@ -1,5 +1,5 @@
 // Seeded traffic goes straight to an application, and through a worker. What each end receives may differ
-// only as docs/http-changes.md says.
+// only as docs/integrating/http-changes.md says.
 //
 //   Peer ─────────────────▶ Application
 //   Peer ──▶ worker ──────▶ the same, which sends the same bytes

@@ -1,7 +1,7 @@
 // A TLS 1.3 client for making load, with no sockets. The server does all that it does for an SDK: a full
 // handshake with X25519, a signature and session tickets. The client checks that signature and every record,
 // but uses one key share for all its connections, so it is no way to protect real secrets. See
-// journal/the-labs-clients.md.
+// journal/decisions/lab/the-labs-clients.md.
 #pragma once
 
 #include <vector>

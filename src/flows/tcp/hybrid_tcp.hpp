@@ -1,6 +1,6 @@
 // A gateway's TCP. A connection lives on the fast path, as a few hundred bytes, and has a socket of the
 // kernel only from a gap in the segments or a bulk transfer until it has rested for a while.
-// journal/tcp-in-user-space.md has the measurements.
+// journal/decisions/flows/tcp-in-user-space.md has the measurements.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -11,7 +11,7 @@ namespace {
 
 /// Gives the kernel every connection whose client sends anything, until it next comes to rest. Turn it on
 /// only to test that path with clients that would stay on the fast one. It gains nothing else, and costs CPU
-/// and descriptors (journal/testing-the-kernels-tcp.md).
+/// and descriptors (journal/decisions/lab/testing-the-kernels-tcp.md).
 bool prefers_kernel() {
   // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets it
   static const char* const value = std::getenv("SEAWALL_KERNEL_TCP");

@@ -1,5 +1,5 @@
 // Finds where something that is packed begins within other bytes, and chooses its decoder.
-// The list of formats is frozen: see journal/hiding-withholds-what-it-cannot-search.md.
+// The list of formats is frozen: see journal/decisions/hiding/hiding-withholds-what-it-cannot-search.md.
 #pragma once
 
 #include "proxy/coding/decoder.hpp"

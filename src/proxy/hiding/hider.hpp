@@ -3,7 +3,7 @@
 // To mask an address is to confirm it: an outsider has the application echo his guesses, and watches for the
 // mask. For a private address that is harmless, since he cannot reach it. A public one that the application
 // has no way to know, such as a gateway's outside address, is therefore never masked. See
-// journal/hiding-without-an-oracle.md.
+// journal/decisions/hiding/hiding-without-an-oracle.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,5 +1,5 @@
 // One service's rules for idempotency keys: which requests have one, whose it is, which repeats may read the
-// stored answer, and which answers leave the key unused. docs/keys.md gives them in words.
+// stored answer, and which answers leave the key unused. docs/integrating/keys.md gives them in words.
 #pragma once
 
 #include <optional>

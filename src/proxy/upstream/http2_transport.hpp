@@ -3,7 +3,7 @@
 //
 // A PING follows each request. Its acknowledgement proves that the request was read, and is shown as a
 // 100 Continue. Strangers never share a connection, since one of them could make the server end it
-// (journal/http2-to-applications.md).
+// (journal/decisions/proxy/http2-to-applications.md).
 #pragma once
 
 #include "proxy/h2/session.hpp"

@@ -1,5 +1,5 @@
 // What the planner minimises. The unit is the share of clean requests that miss their deadline.
-// journal/steering-search.md says how the numbers were found.
+// journal/decisions/steering/steering-search.md says how the numbers were found.
 #pragma once
 
 #include <algorithm>
