@@ -1,5 +1,5 @@
 /*
- * The lease on a gateway's share of the cap, and its inheritance by a sibling (src/admission/lease.hpp).
+ * The lease on a gateway's share of the cap, and its inheritance by a sibling (src/admission/cap/lease.hpp).
  *
  * Checked: in any second, the application reads no more than the share, of the holder's requests and of those
  * that the heir sends on inherited permits. The heir's are read at once here, since it counts its unread

@@ -1,5 +1,5 @@
 // The CPU time that weighing adds to a request, in a shard and in its supervisor.
-#include "admission/weigher.hpp"
+#include "admission/fairness/weigher.hpp"
 #include "bench/figures.hpp"
 #include "gateway/shard/request_traits.hpp"
 #include "mesh/mesh.hpp"

@@ -9,7 +9,7 @@
 #include "base/unique_fd.hpp"
 #include "ledger/storage/index.hpp"
 #include "ledger/storage/log_store.hpp"
-#include "ledger/voter_thread.hpp"
+#include "ledger/voter/voter_thread.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::bench {

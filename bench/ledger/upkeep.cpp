@@ -5,7 +5,7 @@
 #include "bench/figures.hpp"
 #include "bench/ledger/testbed.hpp"
 #include "identity/profile.hpp"
-#include "ledger/keyring.hpp"
+#include "ledger/keys/keyring.hpp"
 #include "ledger/storage/log_store.hpp"
 
 namespace seawall::bench {

@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "bench/ledger/store.hpp"
-#include "ledger/owner.hpp"
-#include "ledger/voter_lane.hpp"
+#include "ledger/claim/owner.hpp"
+#include "ledger/voter/voter_lane.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 #include "tests/support/loopback_mesh.hpp"
 

@@ -1,5 +1,6 @@
 // The design that lost to proxy/tls/records: OpenSSL's session kept for the life of a connection. This
-// measures the server's side of both, in memory and by turns. journal/decisions/tls/tls-records.md has the figures.
+// measures the server's side of both, in memory and by turns. journal/decisions/tls/tls-records.md has the
+// figures.
 #include <openssl/ssl.h>
 
 #include <deque>

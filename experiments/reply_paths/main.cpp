@@ -1,4 +1,5 @@
-// What each way out costs a site for one reply. journal/decisions/site/site-threads.md has the results. It needs root.
+// What each way out costs a site for one reply. journal/decisions/site/site-threads.md has the results. It
+// needs root.
 //
 //   this thread ──▶ near ── veth ── far, which is not the frame's receiver and so drops it at once
 #include <linux/if_packet.h>

@@ -1,5 +1,5 @@
-// The flow directory against a tag in the sequence number, at the mission's size. journal/decisions/flows/flow-directory.md
-// has the outcome.
+// The flow directory against a tag in the sequence number, at the mission's size.
+// journal/decisions/flows/flow-directory.md has the outcome.
 #include <fmt/format.h>
 #include <malloc.h>
 

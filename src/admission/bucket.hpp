@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "admission/weight.hpp"
+#include "admission/fairness/weight.hpp"
 #include "base/time.hpp"
 
 namespace seawall::admission {

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "admission/bucket.hpp"
-#include "admission/permit_pool.hpp"
+#include "admission/cap/permit_pool.hpp"
 #include "base/address.hpp"
 
 namespace seawall::admission {
@@ -15,8 +15,8 @@ using ShardIndex = std::uint8_t;
 /// The supervisor's process has a Shard too, for its health checks and the permits that it inherits.
 constexpr ShardIndex kSupervisorsShard = 255;
 
-/// Shards go on for this long without their supervisor. Soon after, the other nodes may forget its stake and
-/// give its share to another gateway.
+/// Shards go on for this long without their supervisor. Soon after, the other nodes may forget its
+/// reservation and give its share to another gateway.
 constexpr Duration kShareOutlastsSupervisor = 9s;
 
 /// How far the wall clock is ahead of the monotonic one, which stands still while the machine is suspended.

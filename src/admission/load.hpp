@@ -2,7 +2,7 @@
 #pragma once
 
 #include "admission/cap.pb.h"
-#include "admission/weight.hpp"
+#include "admission/fairness/weight.hpp"
 
 namespace seawall::admission {
 

@@ -4,8 +4,8 @@
 #include <functional>
 #include <optional>
 
-#include "admission/sources.hpp"
-#include "admission/traits.hpp"
+#include "admission/fairness/sources.hpp"
+#include "admission/fairness/traits.hpp"
 #include "config/mesh_config.hpp"
 
 namespace seawall::admission {

@@ -4,11 +4,11 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "admission/cap/unread_limits.hpp"
+#include "admission/fairness/weigher.hpp"
 #include "admission/queue.hpp"
 #include "admission/strain.hpp"
 #include "admission/summary.hpp"
-#include "admission/unread_limits.hpp"
-#include "admission/weigher.hpp"
 
 namespace seawall::admission {
 

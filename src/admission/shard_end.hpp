@@ -2,9 +2,9 @@
 // supervisor. While it is busy the supervisor wakes it each tick, and it replies with a summary.
 #pragma once
 
-#include "admission/permit.hpp"
+#include "admission/cap/permit.hpp"
+#include "admission/cap/unread_file.hpp"
 #include "admission/timed_shard.hpp"
-#include "admission/unread_file.hpp"
 #include "ipc/bulletin.hpp"
 #include "ipc/channel.hpp"
 #include "ipc/shared_memory.hpp"

@@ -4,13 +4,13 @@
 
 #include <map>
 
+#include "admission/cap/share.hpp"
 #include "admission/counts.hpp"
 #include "admission/door.hpp"
-#include "admission/gossip.hpp"
-#include "admission/share.hpp"
-#include "admission/sockets.hpp"
+#include "admission/fairness/gossip.hpp"
+#include "admission/fairness/sockets.hpp"
+#include "admission/fairness/trait_watch.hpp"
 #include "admission/summary.hpp"
-#include "admission/trait_watch.hpp"
 
 namespace seawall::admission {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "admission/trait_status.hpp"
+#include "admission/fairness/trait_status.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -39,7 +39,7 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
       allotment_(node.self().id, node.config()),
       leases_(node, counts_),
       is_busy_(shards.size()),
-      staker_(node.loop(), 1s, [this](Instant) { stake_everywhere(); }) {
+      reserver_(node.loop(), 1s, [this](Instant) { reserve_everywhere(); }) {
   listen_to_mesh();
   shards.on_start([this](ipc::ShardId id) {
     shards_.send(
@@ -56,7 +56,7 @@ SupervisorEnd::SupervisorEnd(node::Node& node, ipc::ShardPool& shards, OnBan on_
     supervisor_.reconfigure(node_.config(), Clock::now());
     allotment_.reconfigure(node_.config());
     tick();  // so that new limits hold once the reload has returned
-    stake_everywhere();
+    reserve_everywhere();
   });
   review_allotment();
   node.add_need("a mesh.toml in which its siblings leave it its share",
@@ -111,7 +111,7 @@ void SupervisorEnd::listen_to_mesh() {
     // An objection must hold before the first client that the same site sends.
     if (!allotment_.is_whole() || attestation->others_part() + attestation->part() > 1) review_allotment();
   });
-  node_.mesh().on_session([this](const mesh::Peer& peer) { stake_at(peer.id); });
+  node_.mesh().on_session([this](const mesh::Peer& peer) { reserve_at(peer.id); });
 }
 
 void SupervisorEnd::receive(size_t shard, const ipc::Message& message) {
@@ -131,14 +131,15 @@ void SupervisorEnd::receive(size_t shard, const ipc::Message& message) {
   }
 }
 
-void SupervisorEnd::stake_at(NodeId id) {
-  node_.mesh().send_message(id, mesh::Topic::stakes, as_bytes(allotment_.stake().SerializeAsString()));
+void SupervisorEnd::reserve_at(NodeId id) {
+  node_.mesh().send_message(id, mesh::Topic::reservations,
+                            as_bytes(allotment_.reservation().SerializeAsString()));
 }
 
-void SupervisorEnd::stake_everywhere() {
+void SupervisorEnd::reserve_everywhere() {
   for (const config::Member* member : node_.config().members()) {
     const mesh::Peer* peer = node_.mesh().find_peer(member->id);
-    if (peer != nullptr && peer->reachable) stake_at(member->id);
+    if (peer != nullptr && peer->reachable) reserve_at(member->id);
   }
 }
 

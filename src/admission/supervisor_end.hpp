@@ -3,12 +3,12 @@
 // shards. It adds the status section "cap" and its metrics.
 #pragma once
 
-#include "admission/custody.hpp"
-#include "admission/lease_end.hpp"
+#include "admission/cap/custody.hpp"
+#include "admission/cap/lease_end.hpp"
+#include "admission/cap/reservations.hpp"
+#include "admission/fairness/suspects.hpp"
 #include "admission/shard_end.hpp"
-#include "admission/stakes.hpp"
 #include "admission/supervisor.hpp"
-#include "admission/suspects.hpp"
 #include "ipc/shard_pool.hpp"
 #include "node/node.hpp"
 
@@ -39,8 +39,8 @@ class SupervisorEnd {
  private:
   void listen_to_mesh();
   void receive(size_t shard, const ipc::Message& message);
-  void stake_at(NodeId id);
-  void stake_everywhere();
+  void reserve_at(NodeId id);
+  void reserve_everywhere();
   void review_allotment();
   void measure_usable_share();
   [[nodiscard]] double usable_rps() const;
@@ -73,7 +73,7 @@ class SupervisorEnd {
   Average granted_{.span_s = 5};  // a second
   Counters before_{};             // at the last tick
   Instant awaits_confirmations_until_;
-  Ticker staker_;
+  Ticker reserver_;
 };
 
 }  // namespace seawall::admission

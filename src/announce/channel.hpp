@@ -1,4 +1,4 @@
-// Messages between a site's daemon and a child of its own: the keeper, or an understudy.
+// Messages between a site's daemon and a child of its own: the keeper, or a standby.
 #pragma once
 
 #include <google/protobuf/message_lite.h>

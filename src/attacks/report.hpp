@@ -1,4 +1,5 @@
-// What is kept of an attack. Its JSON is both the API's and the store's; docs/operating/attacks.md lists the fields.
+// What is kept of an attack. Its JSON is both the API's and the store's; docs/operating/attacks.md lists the
+// fields.
 #pragma once
 
 #include "attacks/sample.hpp"

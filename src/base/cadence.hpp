@@ -12,7 +12,8 @@
 namespace seawall {
 
 /// The period to use for work that waits for `round_trip` anyway, and so hardly notices a longer one. It
-/// grows in proportion from 25 ms to 100, but not past 10 ms (journal/decisions/mesh/batching-by-round-trip.md).
+/// grows in proportion from 25 ms to 100, but not past 10 ms
+/// (journal/decisions/mesh/batching-by-round-trip.md).
 constexpr Duration stretched(Duration period, Duration round_trip) {
   const Duration longest = std::clamp<Duration>(10ms, period, 4 * period);
   return std::clamp<Duration>(period * (round_trip / 1ms) / 25, period, longest);

@@ -9,7 +9,7 @@
 #include "gateway/supervisor/resolver.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "identity/profile.hpp"
-#include "ledger/keyring.hpp"
+#include "ledger/keys/keyring.hpp"
 #include "proxy/hiding/exposure.hpp"
 #include "proxy/tls/certificates.hpp"
 

@@ -40,7 +40,7 @@ void add_daemon_commands(CLI::App& app, Context& context) {
       });
   app.add_subcommand("understudy", "Carry the traffic of the site that started this, while it restarts")
       ->group("")
-      ->callback([&context] { site::run_understudy(context.directories, STDIN_FILENO); });
+      ->callback([&context] { site::run_standby(context.directories, STDIN_FILENO); });
   app.add_subcommand("keep-bgp", "Run BIRD for the site that started this")->group("")->callback([&context] {
     announce::run_keeper(STDIN_FILENO, context.directories.runtime);
   });

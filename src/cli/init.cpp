@@ -5,7 +5,7 @@
 #include "gateway/supervisor/key_headers.hpp"
 #include "identity/profile.hpp"
 #include "identity/provision.hpp"
-#include "ledger/keyring.hpp"
+#include "ledger/keys/keyring.hpp"
 #include "proxy/hiding/exposure.hpp"
 
 namespace seawall::cli {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "http/api.hpp"
-#include "ledger/lost_id.hpp"
+#include "ledger/resolve/lost_id.hpp"
 
 namespace seawall::cli {
 

@@ -135,7 +135,8 @@ Table describe_futile_retries(const Json& mesh) {
   if (lines.empty()) return lines;
   lines.push_back({"Such retries cannot succeed. Have the application or its rate limiter add the header"});
   lines.push_back(
-      {"`Seawall-Not-Run: true` when it refuses a request without acting on it; see docs/integrating/keys.md."});
+      {"`Seawall-Not-Run: true` when it refuses a request without acting on it; see "
+       "docs/integrating/keys.md."});
   lines.push_back({"If one that is stored did not run, `seawall ledger resolve KEY not-run` frees its key."});
   return lines;
 }

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "admission/traits.hpp"
+#include "admission/fairness/traits.hpp"
 #include "cli/clients.hpp"
 #include "cli/machines.hpp"
 

@@ -1,6 +1,6 @@
 #include "controller/controller.hpp"
 
-#include "admission/notary.hpp"
+#include "admission/cap/registry.hpp"
 #include "controller/call_routing.hpp"
 #include "controller/dashboard.hpp"
 #include "controller/heap_trimmer.hpp"
@@ -19,7 +19,7 @@ void run(const node::Directories& directories, store::Force force) {
   store::EtcdStore store(node, force);
   flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
   ledger::ControllerEnd ledger(node, store);
-  admission::add_notary(node);
+  admission::add_registry(node);
   const rollout::ControllerEnd rules(node, store);
   steering::ControllerEnd steering(node, store,
                                    std::bind_front(&rollout::ControllerEnd::refuse_export, &rules));

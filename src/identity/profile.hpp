@@ -40,7 +40,7 @@ struct Profile {
   std::string knock_key;
   /// For both ends of TLS 1.3. It shows our certificate and demands one from the mesh's authority.
   std::shared_ptr<SSL_CTX> tls;
-  bool is_understudy = false;  ///< See mesh::understudy_of(). It is not in the folder.
+  bool is_standby = false;  ///< See mesh::standby_of(). It is not in the folder.
 
   /// Throws InputError if a file is missing or bad, or if the mesh does not admit the holder.
   static Profile load(const Path& folder);

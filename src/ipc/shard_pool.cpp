@@ -31,8 +31,9 @@ bool is_stopped(pid_t pid) {
   return state == 'T' || state == 't';
 }
 
-/// glibc's allocator took a tenth of a shard's time (journal/decisions/proxy/a-requests-own-cost.md). Only shards get
-/// another, since the other daemons' memory limits rest on glibc's. The address sanitizer must keep its own.
+/// glibc's allocator took a tenth of a shard's time (journal/decisions/proxy/a-requests-own-cost.md). Only
+/// shards get another, since the other daemons' memory limits rest on glibc's. The address sanitizer must
+/// keep its own.
 std::vector<std::string> shard_environment() {
   if (__has_feature(address_sanitizer)) return {};
   const char* others = std::getenv("LD_PRELOAD");  // NOLINT(concurrency-mt-unsafe): nothing sets it

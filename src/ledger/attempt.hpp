@@ -4,7 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/tagged.hpp"
-#include "ledger/key.hpp"
+#include "ledger/keys/key.hpp"
 
 namespace seawall::ledger {
 

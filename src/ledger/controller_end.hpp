@@ -2,9 +2,9 @@
 // three seats the controllers also vote.
 #pragma once
 
-#include "ledger/key_registrar.hpp"
-#include "ledger/placement.hpp"
-#include "ledger/station.hpp"
+#include "ledger/keys/key_registrar.hpp"
+#include "ledger/membership/placement.hpp"
+#include "ledger/membership/station.hpp"
 #include "store/store.hpp"
 
 namespace seawall::ledger {

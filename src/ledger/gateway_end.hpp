@@ -3,10 +3,10 @@
 #pragma once
 
 #include "ipc/shard_pool.hpp"
-#include "ledger/availability.hpp"
-#include "ledger/claimant.hpp"
-#include "ledger/key_owners.hpp"
-#include "ledger/surveys.hpp"
+#include "ledger/claim/availability.hpp"
+#include "ledger/claim/claimant.hpp"
+#include "ledger/keys/key_owners.hpp"
+#include "ledger/resolve/surveys.hpp"
 
 namespace seawall::ledger {
 

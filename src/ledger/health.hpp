@@ -1,6 +1,6 @@
 #pragma once
 
-#include "ledger/voter.hpp"
+#include "ledger/voter/voter.hpp"
 
 namespace seawall::ledger {
 

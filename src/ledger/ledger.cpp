@@ -1,8 +1,8 @@
 #include "ledger/ledger.hpp"
 
-#include "ledger/key_api.hpp"
-#include "ledger/lost_api.hpp"
-#include "ledger/scopes.hpp"
+#include "ledger/keys/scopes.hpp"
+#include "ledger/resolve/key_api.hpp"
+#include "ledger/resolve/lost_api.hpp"
 
 namespace seawall::ledger {
 

@@ -8,7 +8,7 @@
 #include <string>
 
 #include "http/api.hpp"
-#include "ledger/claim.hpp"
+#include "ledger/claim/claim.hpp"
 
 namespace seawall::ipc {
 class ShardPool;

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "ledger/layout.hpp"
+#include "ledger/membership/layout.hpp"
 
 namespace seawall::ledger {
 

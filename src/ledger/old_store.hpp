@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/files.hpp"
-#include "ledger/book.hpp"
+#include "ledger/voter/book.hpp"
 
 namespace seawall::ledger {
 

@@ -1,7 +1,7 @@
 #include "ledger/shard_end.hpp"
 
-#include "ledger/claimant.hpp"
-#include "ledger/scopes.hpp"
+#include "ledger/claim/claimant.hpp"
+#include "ledger/keys/scopes.hpp"
 #include "node/shard_node.hpp"
 
 namespace seawall::ledger {

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "base/loop.hpp"
-#include "ledger/claim.hpp"
+#include "ledger/claim/claim.hpp"
 #include "ledger/kept_request.hpp"
 
 namespace seawall::node {

@@ -1,6 +1,6 @@
 #include "ledger/sizing.hpp"
 
-#include "ledger/roster.hpp"
+#include "ledger/membership/roster.hpp"
 
 namespace seawall::ledger {
 namespace {

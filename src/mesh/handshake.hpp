@@ -13,7 +13,7 @@ namespace seawall::mesh {
 
 inline NodeId own_id(const identity::Profile& profile) {
   const NodeId id = config::node_id(profile.self.name);
-  return profile.is_understudy ? understudy_of(id) : id;
+  return profile.is_standby ? standby_of(id) : id;
 }
 
 /// A handshake packet whose MAC is right.

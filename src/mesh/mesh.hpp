@@ -29,7 +29,7 @@ using RunId = Tagged<struct RunIdTag, std::uint64_t>;
 
 /// While a site restarts, a second process carries its traffic. It has the site's certificate, and is a peer
 /// of its own under an id that no member has, since those are odd.
-constexpr NodeId understudy_of(NodeId site) {
+constexpr NodeId standby_of(NodeId site) {
   return {site.value & ~1U};
 }
 /// The member that a peer is, or stands in for.

@@ -23,7 +23,7 @@ enum class Topic : std::uint8_t {
   store = 20,         ///< etcd's own traffic, and how each controller's member stands.
   clients = 21,       ///< Where live clients are, for the guard on rule changes.
   tickets = 22,       ///< The keys with which a gateway seals its TLS session tickets.
-  stakes = 23,        ///< The part of its origin's cap that a gateway means to use.
+  reservations = 23,  ///< The part of its origin's cap that a gateway means to use.
   attestations = 24,  ///< The replies to those.
   detours = 25,       ///< Requests that run at another origin, and their answers.
   siblings = 26,      ///< Between the machines of one site, by way of gateways.
@@ -32,7 +32,7 @@ enum class Topic : std::uint8_t {
   ledger_log = 29,    ///< Pages of a voter's log, which must not stand in the way of claims.
   notice = 30,  ///< To a gateway that the sender is about to shut out, since its mesh.toml no longer has it.
   addresses = 31,    ///< The gateways' addresses that applications can learn.
-  hearsay = 32,      ///< The stakes that a node is hearing.
+  hearsay = 32,      ///< The reservations that a node is hearing.
   unread = 36,       ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
   renewals = 40,     ///< Of a gateway's lease on its share of the cap.
   testimonies = 41,  ///< The replies to those.

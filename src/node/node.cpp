@@ -23,10 +23,10 @@ using config::Role;
 /// For a gateway that is removed while it runs, to send its clients elsewhere and store their outcomes.
 constexpr Duration kNotice = 3s;
 
-identity::Profile load_profile(Role role, const Path& folder, bool is_understudy) {
+identity::Profile load_profile(Role role, const Path& folder, bool is_standby) {
   identity::Aead::check_processor();
   identity::Profile profile = identity::Profile::load(folder);
-  profile.is_understudy = is_understudy;
+  profile.is_standby = is_standby;
   if (profile.self.role != role) {
     throw InputError("{} is the profile of the {} {}, not of a {}", folder.string(),
                      to_string(profile.self.role), profile.self.name, to_string(role));
@@ -59,7 +59,7 @@ class Node::Parts {
  public:
   Parts(Role role, Directories folders, Part part)
       : directories(std::move(folders)),
-        profile(load_profile(role, directories.config, part == Part::understudy)) {
+        profile(load_profile(role, directories.config, part == Part::standby)) {
     for (Path* folder : {&directories.state, &directories.runtime}) {
       *folder = absolute(*folder);
       if (create_directories(*folder)) permissions(*folder, std::filesystem::perms::owner_all);
@@ -72,7 +72,7 @@ class Node::Parts {
     router.add("GET", "/metrics", [this](const http::Request&, const http::Respond& respond) {
       respond({.content_type = "text/plain; version=0.0.4", .body = scrape().to_text()});
     });
-    if (!profile.is_understudy) listen(role);
+    if (!profile.is_standby) listen(role);
     add_need("a restart, since it is stopping", [this] { return !stopping_; });
     add_need("a reload that succeeds", [this] { return !is_half_reloaded_; });
     std::signal(SIGPIPE, SIG_IGN);
@@ -160,7 +160,7 @@ class Node::Parts {
   }
 
   void report() {
-    if (profile.is_understudy) return;
+    if (profile.is_standby) return;
     const std::vector<std::string> unmet = unmet_needs();
     const std::string state = unmet.empty() ? "Ready" : fmt::format("Lacks {}", fmt::join(unmet, ", "));
     sd_notifyf(0, "WATCHDOG=1\nSTATUS=%s", state.c_str());
@@ -193,7 +193,7 @@ class Node::Parts {
   }
 
   identity::Profile load_checked() {
-    identity::Profile fresh = load_profile(profile.self.role, directories.config, profile.is_understudy);
+    identity::Profile fresh = load_profile(profile.self.role, directories.config, profile.is_standby);
     const config::Member* member = fresh.mesh.find_member(self().id);
     if (fresh.self.name != profile.self.name || member->address != self().address ||
         fresh.mesh.ports != profile.mesh.ports) {
@@ -367,9 +367,8 @@ void Node::notify_ready() {
 }
 
 void Node::run() {
-  spdlog::info("{}{} {} of {} is running, version {}",
-               parts_->profile.is_understudy ? "the understudy of " : "", to_string(self().role), self().name,
-               config().name, version());
+  spdlog::info("{}{} {} of {} is running, version {}", parts_->profile.is_standby ? "the standby of " : "",
+               to_string(self().role), self().name, config().name, version());
   run_in_turns(parts_->loop, self().role == Role::controller ? kShortTurn : kLongTurn);
 }
 

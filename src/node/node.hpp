@@ -32,8 +32,8 @@ std::string_view version();
 
 class Node {
  public:
-  /// An understudy runs beside a site's daemon, so it has no API and reports to nobody.
-  enum class Part : std::uint8_t { daemon, understudy };
+  /// A standby runs beside a site's daemon, so it has no API and reports to nobody.
+  enum class Part : std::uint8_t { daemon, standby };
 
   /// Throws InputError if the config is bad, or its certificate is not that of a node in this role.
   Node(config::Role role, Directories directories, Part part = Part::daemon);

@@ -62,7 +62,7 @@ void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instan
         node.excused_until = std::max(node.excused_until, now + kTimeToCatchUp);
       node.reachable_at = now;
     }
-    node.has_understudy = mesh.find_peer(mesh::understudy_of(id)) != nullptr;
+    node.has_standby = mesh.find_peer(mesh::standby_of(id)) != nullptr;
     if (node.holds >= head || !node.is_awaited(now)) node.advanced_at = now;
     if (node.holds >= node.goal || staged >= node.goal)
       std::tie(node.goal, node.goal_set_at) = std::pair(head, now);
@@ -84,8 +84,7 @@ Version Progress::acknowledgeable(const Electorate& electorate, Version released
                                   Instant now) {
   Version everywhere = released;
   for (const auto& [id, node] : nodes_) {
-    if (node.role == Role::site)
-      everywhere = std::min(everywhere, node.has_understudy ? already : node.holds);
+    if (node.role == Role::site) everywhere = std::min(everywhere, node.has_standby ? already : node.holds);
   }
   const auto known_to = [&](NodeId id) {
     const auto gateway = nodes_.find(id);

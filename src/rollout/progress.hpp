@@ -31,7 +31,7 @@ class Progress {
     Version goal;         ///< What was newest at `goal_set_at`.
     Instant goal_set_at;
     Instant excused_until;
-    bool has_understudy = false;  ///< Then what it holds may not be what the site enforces.
+    bool has_standby = false;  ///< Then what it holds may not be what the site enforces.
 
     /// Whether releases wait for it.
     [[nodiscard]] bool is_awaited(Instant now) const;

@@ -42,7 +42,7 @@ class BackhaulGuard {
   Ticker ticker_;
 };
 
-/// For an understudy, whose mesh.toml may have nodes that the daemon's lacks.
+/// For a standby, whose mesh.toml may have nodes that the daemon's lacks.
 void extend_backhaul_rules(const node::Node& node);
 
 }  // namespace seawall::site

@@ -29,7 +29,8 @@ void Carrier::attach() {
   tunnels().ask_for_replies();
 }
 
-Baton::Hooks Carrier::baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone) {
+TrafficPass::Hooks Carrier::traffic_pass_hooks(std::function<void()> on_passed,
+                                               std::function<void()> on_alone) {
   return {.readiness =
               [this] {
                 const Instant now = Clock::now();

@@ -1,14 +1,14 @@
 // All of a site that clients' packets depend on: the filter with its rules, and the tunnels. The daemon has
-// one, and so has its understudy.
+// one, and so has its standby.
 #pragma once
 
 #include "flows/site_end.hpp"
 #include "node/node.hpp"
 #include "rollout/site_end.hpp"
-#include "site/baton.hpp"
 #include "site/forwarding.hpp"
 #include "site/lease_gate.hpp"
 #include "site/rule_room.hpp"
+#include "site/traffic_pass.hpp"
 #include "steering/site/load_meter.hpp"
 
 namespace seawall::site {
@@ -22,7 +22,7 @@ class Carrier {
   void attach();
   /// For passing the traffic to or from this carrier. Once frozen, it takes no more rules and no longer
   /// lease.
-  Baton::Hooks baton_hooks(std::function<void()> on_passed, std::function<void()> on_alone);
+  TrafficPass::Hooks traffic_pass_hooks(std::function<void()> on_passed, std::function<void()> on_alone);
 
   [[nodiscard]] const config::Machine& self() const { return *node_.config().find_machine(node_.self().id); }
   [[nodiscard]] bool is_frozen() const { return frozen_; }

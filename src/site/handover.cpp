@@ -21,7 +21,7 @@ constexpr const char* kVariable = "SEAWALL_HANDOVER_1";
 
 }  // namespace
 
-UnderstudyProcess::UnderstudyProcess(const Path& program, const node::Directories& directories) {
+StandbyProcess::StandbyProcess(const Path& program, const node::Directories& directories) {
   auto [process, channel] = announce::start_with_channel(
       {.arguments = {program, "understudy", "--config", directories.config, "--state", directories.state,
                      "--runtime", directories.runtime}});
@@ -30,7 +30,7 @@ UnderstudyProcess::UnderstudyProcess(const Path& program, const node::Directorie
   channel_ = std::move(channel);
 }
 
-UnderstudyProcess::~UnderstudyProcess() {
+StandbyProcess::~StandbyProcess() {
   ::kill(pid_, SIGKILL);
   ::waitpid(pid_, nullptr, 0);
 }
@@ -46,17 +46,17 @@ Legacy take_legacy() {
   };
   Legacy legacy{{inherit(left.at("keeper")), left.at("wanted").get<announce::Announcements>()}};
   if (const auto found = left.find("understudy"); found != left.end())
-    legacy.understudy =
-        std::make_unique<UnderstudyProcess>(found->at("pid").get<pid_t>(), inherit(found->at("channel")));
+    legacy.standby =
+        std::make_unique<StandbyProcess>(found->at("pid").get<pid_t>(), inherit(found->at("channel")));
   return legacy;
 }
 
 void become_successor(const Path& program, const Legacy& legacy) {
   std::vector<int> kept{legacy.announcer.keeper.get()};
   nlohmann::json left = {{"keeper", kept.back()}, {"wanted", legacy.announcer.wanted}};
-  if (legacy.understudy)
-    left["understudy"] = {{"pid", legacy.understudy->pid()},
-                          {"channel", kept.emplace_back(legacy.understudy->channel())}};
+  if (legacy.standby)
+    left["understudy"] = {{"pid", legacy.standby->pid()},
+                          {"channel", kept.emplace_back(legacy.standby->channel())}};
   ::setenv(kVariable, left.dump().c_str(), 1);
   replace_process(program, kept);
 }

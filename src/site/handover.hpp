@@ -1,6 +1,6 @@
 // A planned restart or upgrade, which neither neighbours nor clients notice.
 //
-// The daemon starts the program that is now installed as an understudy, and passes it the traffic once it has
+// The daemon starts the program that is now installed as a standby, and passes it the traffic once it has
 // caught up. Then the daemon replaces itself with that program, keeping its process id and the keeper of its
 // BGP sessions. The successor catches up in turn, and takes the traffic back.
 #pragma once
@@ -11,16 +11,16 @@
 
 namespace seawall::site {
 
-/// How long announcements stand for a successor to start. From then on they follow the understudy's lease.
+/// How long announcements stand for a successor to start. From then on they follow the standby's lease.
 constexpr Duration kHandoverGrace = 20s;
 
 /// A child that stays one across an exec. It is killed and reaped when this goes.
-class UnderstudyProcess {
+class StandbyProcess {
  public:
-  UnderstudyProcess(const Path& program, const node::Directories& directories);
-  UnderstudyProcess(pid_t pid, UniqueFd channel) : pid_(pid), channel_(std::move(channel)) {}
-  UnderstudyProcess(const UnderstudyProcess&) = delete;
-  ~UnderstudyProcess();
+  StandbyProcess(const Path& program, const node::Directories& directories);
+  StandbyProcess(pid_t pid, UniqueFd channel) : pid_(pid), channel_(std::move(channel)) {}
+  StandbyProcess(const StandbyProcess&) = delete;
+  ~StandbyProcess();
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] int channel() const { return channel_.get(); }
@@ -32,7 +32,7 @@ class UnderstudyProcess {
 
 struct Legacy {
   announce::Announcer::Legacy announcer;
-  std::unique_ptr<UnderstudyProcess> understudy;
+  std::unique_ptr<StandbyProcess> standby;
 };
 
 /// What a predecessor left, or nothing.

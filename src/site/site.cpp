@@ -5,10 +5,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 
-#include "admission/notary.hpp"
+#include "admission/cap/registry.hpp"
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
-#include "ledger/keeper.hpp"
+#include "ledger/voter/keeper.hpp"
 #include "site/backhaul_guard.hpp"
 #include "site/carrier.hpp"
 #include "site/handover.hpp"
@@ -21,13 +21,13 @@ constexpr Duration kGatePeriod = 200ms;
 /// A stopping site serves on until no client has come for kQuietSpell, or routes have had time to settle.
 constexpr Duration kQuietSpell = 5s;
 constexpr Duration kLongestFarewell = 35s;
-/// For an understudy to catch up.
+/// For a standby to catch up.
 constexpr Duration kLongestRehearsal = 25s;
 
 class Site {
  public:
   Site(const node::Directories& directories, const Path& program, Legacy legacy)
-      : understudy_(std::move(legacy.understudy)),
+      : standby_(std::move(legacy.standby)),
         node_(config::Role::site, directories),
         program_(program),
         carrier_(
@@ -39,9 +39,9 @@ class Site {
         steering_(node_, steering_hooks(), announcer_.wanted()),
         ticker_(node_.loop(), kGatePeriod, [this](Instant now) { tick(now); }),
         restart_signal_(node_.loop(), SIGUSR2) {
-    admission::add_notary(node_);
+    admission::add_registry(node_);
     carrier_.dataplane().publish(node_);
-    understudy_ ? hold_baton(Baton::Part::taker) : carrier_.attach();
+    standby_ ? join_traffic_pass(TrafficPass::Part::taker) : carrier_.attach();
     announcer_.on_change([this] {
       std::set<std::string> announced;
       for (const announce::Session& session : announcer_.sessions()) {
@@ -66,9 +66,9 @@ class Site {
       return std::nullopt;
     }
     carrier_.dataplane().serve_until({});
-    Legacy legacy{announcer_.hand_over(kHandoverGrace), std::move(understudy_)};
-    // The understudy has replaced our filter, except on links that the new profile lacks.
-    if (legacy.understudy) carrier_.dataplane().detach();
+    Legacy legacy{announcer_.hand_over(kHandoverGrace), std::move(standby_)};
+    // The standby has replaced our filter, except on links that the new profile lacks.
+    if (legacy.standby) carrier_.dataplane().detach();
     return legacy;
   }
 
@@ -99,7 +99,7 @@ class Site {
   std::optional<Instant> announce_until(Instant now) {
     const Instant own = carrier_.gate().announce_until(now);
     if (carrier_.is_on_duty()) return own;
-    const std::optional<Instant> other = baton_ ? baton_->other_serves_until() : std::nullopt;
+    const std::optional<Instant> other = traffic_pass_ ? traffic_pass_->other_serves_until() : std::nullopt;
     return carrier_.is_frozen() ? std::max(own, other.value_or(own)) : other;
   }
 
@@ -121,7 +121,7 @@ class Site {
   }
 
   void make_room_for_rules() {
-    if (understudy_ || is_making_way_) return;
+    if (standby_ || is_making_way_) return;
     try {
       if (carrier_.rule_room().take_wish_for_restart() || std::exchange(wants_ipv6_tables_, false))
         begin_handover();
@@ -141,8 +141,8 @@ class Site {
     apply_gate(now);
     make_room_for_rules();
     tell_of_shortage();
-    if (baton_) forwarded_by_understudy_ = baton_->other_forwarded();
-    const std::uint64_t forwarded = carrier_.tunnels().forwarded_packets() + forwarded_by_understudy_;
+    if (traffic_pass_) forwarded_by_standby_ = traffic_pass_->other_forwarded();
+    const std::uint64_t forwarded = carrier_.tunnels().forwarded_packets() + forwarded_by_standby_;
     const bool had_clients = std::exchange(forwarded_, forwarded) != forwarded;
     if (!farewell_) return;
     const bool announcing = std::ranges::any_of(announcer_.sessions(), &announce::Session::exporting);
@@ -198,26 +198,27 @@ class Site {
 
   void begin_handover() {
     if (farewell_) throw InputError("not restarting: the site is stopping");
-    if (understudy_) throw InputError("not restarting: a restart is under way");
+    if (standby_) throw InputError("not restarting: a restart is under way");
     if (::access(program_.c_str(), X_OK) != 0)
       throw InputError("not restarting: cannot run {}", program_.string());
     spdlog::info("handing over to {}", program_.string());
     handover_error_.clear();
     if (!carrier_.gate().is_ready()) return make_way();  // it has no traffic to pass on
-    understudy_ = std::make_unique<UnderstudyProcess>(program_, node_.directories());
-    hold_baton(Baton::Part::giver);
+    standby_ = std::make_unique<StandbyProcess>(program_, node_.directories());
+    join_traffic_pass(TrafficPass::Part::giver);
     dismissal_.set(Clock::now() + kLongestRehearsal);
   }
 
-  void hold_baton(Baton::Part part) {
-    baton_.emplace(node_.loop(), understudy_->channel(), part,
-                   carrier_.baton_hooks([this] { make_way(); }, [this] { dismissal_.set(Clock::now()); }));
-    is_successor_ = part == Baton::Part::taker;
+  void join_traffic_pass(TrafficPass::Part part) {
+    traffic_pass_.emplace(
+        node_.loop(), standby_->channel(), part,
+        carrier_.traffic_pass_hooks([this] { make_way(); }, [this] { dismissal_.set(Clock::now()); }));
+    is_successor_ = part == TrafficPass::Part::taker;
   }
 
-  void dismiss_understudy() {
-    baton_.reset();
-    understudy_.reset();
+  void dismiss_standby() {
+    traffic_pass_.reset();
+    standby_.reset();
     if (carrier_.is_frozen()) return make_way();
     if (is_successor_) return carrier_.attach();
     handover_error_ = "the new program failed, or did not catch up; the old one serves on";
@@ -246,7 +247,7 @@ class Site {
       return needs;
     });
     node_.add_needs([this] { return announcer_.needs(); });
-    node_.add_need("the end of its restart", [this] { return understudy_ == nullptr; });
+    node_.add_need("the end of its restart", [this] { return standby_ == nullptr; });
     node_.add_need("a restart, to serve IPv6", [this] { return !carrier_.dataplane().lacks_ipv6(); });
     node_.add_need("a restart that succeeds", [this] { return handover_error_.empty(); });
     node_.add_status("flows", [this] { return carrier_.tunnels().status(); });
@@ -264,7 +265,7 @@ class Site {
       }
       return http::Json{{"run", run_name()},
                         {"may_announce", holding_},
-                        {"handing_over", understudy_ != nullptr},
+                        {"handing_over", standby_ != nullptr},
                         {"handover_error", handover_error_},
                         {"sessions", sessions}};
     });
@@ -285,7 +286,7 @@ class Site {
     });
   }
 
-  std::unique_ptr<UnderstudyProcess> understudy_;
+  std::unique_ptr<StandbyProcess> standby_;
   node::Node node_;
   BackhaulGuard backhaul_guard_{node_};
   Path program_;
@@ -293,11 +294,11 @@ class Site {
   announce::Announcer announcer_;
   steering::SiteEnd steering_;
   ledger::SiteKeeper ledger_{node_};
-  std::optional<Baton> baton_;
+  std::optional<TrafficPass> traffic_pass_;
   Ticker ticker_;
   asio::signal_set restart_signal_;
   Timer stop_{node_.loop(), [this](Instant) { node_.stop(); }};
-  Timer dismissal_{node_.loop(), [this](Instant) { dismiss_understudy(); }};
+  Timer dismissal_{node_.loop(), [this](Instant) { dismiss_standby(); }};
   bool holding_ = false;
   bool is_short_of_cpu_ = false;
   bool wants_ipv6_tables_ = false;
@@ -305,7 +306,7 @@ class Site {
   bool is_making_way_ = false;
   std::string handover_error_;
   std::uint64_t forwarded_ = 0;
-  std::uint64_t forwarded_by_understudy_ = 0;
+  std::uint64_t forwarded_by_standby_ = 0;
   std::optional<Farewell> farewell_;
 };
 

@@ -13,6 +13,6 @@ namespace seawall::site {
 void run(const node::Directories& directories);
 
 /// Carries the traffic of the site that started this, during its handover. `channel` leads to that site.
-void run_understudy(const node::Directories& directories, int channel);
+void run_standby(const node::Directories& directories, int channel);
 
 }  // namespace seawall::site

@@ -11,7 +11,7 @@ void add_sibling_board(node::Node& gateway) {
     auto standing = mesh::decode<wire::Standing>(payload);
     if (machine == nullptr || !standing) return;
     const config::Site& site = *gateway.config().find_site(machine->site);
-    // An understudy has no orders, so it only asks.
+    // A standby has no orders, so it only asks.
     const wire::Siblings answer = from.id == machine->id
                                       ? board.post(site, from.id, std::move(*standing), Clock::now())
                                       : board.answer_for(site, machine->id, Clock::now());

@@ -100,7 +100,7 @@ void Scheduler::on_report(SiteIndex site, SiteReport report, Instant now) {
   }
 }
 
-void Scheduler::on_understudys_loads(SiteIndex site, std::vector<LinkLoad> loads, Instant now) {
+void Scheduler::on_standbys_loads(SiteIndex site, std::vector<LinkLoad> loads, Instant now) {
   Heard& heard = heard_[site];
   if (!heard.at || now - *heard.at >= kSilenceMeansDown) heard.report.loads = std::move(loads);
 }

@@ -47,7 +47,7 @@ class Scheduler {
 
   void on_report(SiteIndex site, SiteReport report, Instant now);
   /// These count only in a long handover, since they lack the neighbours' counters.
-  void on_understudys_loads(SiteIndex site, std::vector<LinkLoad> loads, Instant now);
+  void on_standbys_loads(SiteIndex site, std::vector<LinkLoad> loads, Instant now);
   /// The site may still have been announcing at that time, though no report says so: it was heard in another
   /// way, or we are the ones cut off. Its last report then stands. This does not revive one that is down.
   void presume_alive(SiteIndex site, Instant at);

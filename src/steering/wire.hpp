@@ -68,11 +68,11 @@ inline bool same_orders(const wire::Orders& a, const wire::Orders& b) {
          });
 }
 
-/// The machine whose daemon or understudy that is, or null.
+/// The machine whose daemon or standby that is, or null.
 inline const config::Machine* machine_of(config::NodeId process, const config::MeshConfig& config) {
   for (const config::Site& site : config.sites) {
     for (const config::Machine& machine : site.machines) {
-      if (process == machine.id || process == mesh::understudy_of(machine.id)) return &machine;
+      if (process == machine.id || process == mesh::standby_of(machine.id)) return &machine;
     }
   }
   return nullptr;

@@ -91,7 +91,7 @@ void EtcdStore::claim_term() {
                    if (lead.value) return give_up_copy(member_, id, kDigestFolder);
                    return spdlog::warn("cannot take the lead: {}", lead.error);
                  }
-                 confirm(lead.value->mark, Stake::term, began, [this, lead = *lead.value](bool counts) {
+                 confirm(lead.value->mark, WriteKind::term, began, [this, lead = *lead.value](bool counts) {
                    is_claiming_ = false;
                    if (!counts) return;
                    digest_ = lead.digest;
@@ -100,8 +100,8 @@ void EtcdStore::claim_term() {
                });
 }
 
-void EtcdStore::confirm(Mark mark, Stake stake, Instant began, std::function<void(bool)> done) {
-  member_.witness(mark, stake, began,
+void EtcdStore::confirm(Mark mark, WriteKind kind, Instant began, std::function<void(bool)> done) {
+  member_.witness(mark, kind, began,
                   [this, epoch = mark.epoch, term = mark.term, done = std::move(done)](Proof proof) {
                     if (proof == Proof::none || epoch != member_.epoch()) return done(false);
                     if (proof == Proof::witnessed) return done(true);
@@ -180,7 +180,7 @@ void EtcdStore::send_writes() {
           return Mark{epoch, term, etcd.status().committed};
         },
         [this, term, finish, began = Clock::now()](const Outcome<Mark>& mark) {
-          if (mark.value && term_ == term) return confirm(*mark.value, Stake::data, began, finish);
+          if (mark.value && term_ == term) return confirm(*mark.value, WriteKind::data, began, finish);
           if (!mark.value) spdlog::warn("{}", mark.error);
           finish(false);
         });

@@ -35,7 +35,7 @@ class EtcdStore final : public Store {
   void send_writes();
   void follow_member(Instant now);
   void claim_term();
-  void confirm(Mark mark, Stake stake, Instant began, std::function<void(bool)> done);
+  void confirm(Mark mark, WriteKind kind, Instant began, std::function<void(bool)> done);
   void set_term(std::optional<Term> term);
   void keep_house(std::uint64_t revision);
   void free_space();

@@ -75,9 +75,9 @@ bool Member::has_joiner() const {
   return std::ranges::count(standings(Clock::now()), Phase::joining, &Standing::phase) > 0;
 }
 
-void Member::witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done) {
+void Member::witness(Mark mark, WriteKind kind, Instant began, std::function<void(Proof)> done) {
   const Instant now = Clock::now();
-  witnesses_.await(mark, began, now, std::move(done), stake);
+  witnesses_.await(mark, began, now, std::move(done), kind);
   ask_gateways(now);
 }
 

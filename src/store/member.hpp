@@ -41,7 +41,7 @@ class Member {
     return witnesses_.newest_epoch() > epoch() ? Term{} : std::max(witnesses_.highest_term(), joiners_term_);
   }
   /// Has the gateways witness a write that was sent at `began`, and has committed.
-  void witness(Mark mark, Stake stake, Instant began, std::function<void(Proof)> done);
+  void witness(Mark mark, WriteKind kind, Instant began, std::function<void(Proof)> done);
   /// Goes on as a controller that has lost its disk.
   void give_up_damaged_data(const std::string& key);
   void abandon_writes() { witnesses_.abandon(); }

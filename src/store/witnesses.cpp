@@ -18,9 +18,10 @@ void Witnesses::note_copy(config::NodeId controller, Extent extent, Instant now)
   settle(now);
 }
 
-void Witnesses::await(Mark mark, Instant began, Instant now, std::function<void(Proof)> done, Stake stake) {
+void Witnesses::await(Mark mark, Instant began, Instant now, std::function<void(Proof)> done,
+                      WriteKind kind) {
   committed_ = std::max(committed_, mark);
-  waiting_.emplace(mark, Waiting{began, now, stake, std::move(done)});
+  waiting_.emplace(mark, Waiting{began, now, kind, std::move(done)});
   settle(now);
 }
 
@@ -61,7 +62,7 @@ void Witnesses::settle(Instant now) {
     };
     const bool is_witnessed = static_cast<size_t>(std::ranges::count_if(answers(), covers)) >= half();
     if (!is_witnessed && reachable_ >= half() && now - write.committed < kPatience) return;
-    if (!is_witnessed && write.stake == Stake::data &&
+    if (!is_witnessed && write.kind == WriteKind::data &&
         copies_of({mark.epoch, mark.log}) < copies_needed(mark.epoch))
       return;
     const Proof proof =

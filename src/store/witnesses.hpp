@@ -34,7 +34,7 @@ enum class Proof : std::uint8_t {
 };
 
 /// What a write stores.
-enum class Stake : bool { data, term };
+enum class WriteKind : bool { data, term };
 
 class Witnesses {
  public:
@@ -51,7 +51,7 @@ class Witnesses {
   void note_copy(config::NodeId controller, Extent extent, Instant now);
   /// For a write that was sent at `began`, and has now committed at or before `mark`.
   void await(Mark mark, Instant began, Instant now, std::function<void(Proof)> done,
-             Stake stake = Stake::data);
+             WriteKind kind = WriteKind::data);
   /// Gives up on witnesses that are late, or of whom too few are reachable.
   void tick(size_t reachable_gateways, Instant now);
   /// Ends the wait of every write.
@@ -77,7 +77,7 @@ class Witnesses {
   struct Waiting {
     Instant began;
     Instant committed;
-    Stake stake;
+    WriteKind kind;
     std::function<void(Proof)> done;
   };
 

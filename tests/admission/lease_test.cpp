@@ -1,8 +1,8 @@
-#include "admission/lease.hpp"
+#include "admission/cap/lease.hpp"
 
 #include <gtest/gtest.h>
 
-#include "admission/inheritance.hpp"
+#include "admission/cap/inheritance.hpp"
 #include "governor.hpp"
 #include "tests/support/open_bug.hpp"
 

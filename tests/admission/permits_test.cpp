@@ -4,7 +4,7 @@
 
 #include <thread>
 
-#include "admission/stakes.hpp"
+#include "admission/cap/reservations.hpp"
 #include "tests/admission/origins.hpp"
 
 namespace seawall::admission {
@@ -123,7 +123,7 @@ TEST(FrozenSupervisor, LeavesItsShardsTheirShareOnlyWhileNoOtherGatewayCanBeGive
   Origins origins({.shards = 2});
   origins.gateways[0]->dead = true;
   const auto early = origins.offer(0, 50, 5s);
-  origins.time.run_for(kStakeMemory - 2 * kStartDelay);
+  origins.time.run_for(kReservationMemory - 2 * kStartDelay);
   const auto late = origins.offer(0, 50, 5s);
   origins.time.run_for(10s);
   EXPECT_GT(early->granted, 0);

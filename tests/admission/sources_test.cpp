@@ -1,8 +1,8 @@
-#include "admission/sources.hpp"
+#include "admission/fairness/sources.hpp"
 
 #include <gtest/gtest.h>
 
-#include "admission/sockets.hpp"
+#include "admission/fairness/sockets.hpp"
 
 namespace seawall::admission {
 namespace {

@@ -1,4 +1,4 @@
-#include "admission/unread_file.hpp"
+#include "admission/cap/unread_file.hpp"
 
 #include <gtest/gtest.h>
 

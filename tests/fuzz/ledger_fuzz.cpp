@@ -1,9 +1,9 @@
 // A gateway's voter, owner and governor, and the controller's placement, while the others send them anything.
 #include <fuzzer/FuzzedDataProvider.h>
 
+#include "ledger/claim/verdict.hpp"
 #include "ledger/health.hpp"
-#include "ledger/placement.hpp"
-#include "ledger/verdict.hpp"
+#include "ledger/membership/placement.hpp"
 #include "tests/admission/governor.hpp"
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"

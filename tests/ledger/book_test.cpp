@@ -1,4 +1,4 @@
-#include "ledger/book.hpp"
+#include "ledger/voter/book.hpp"
 
 #include <gtest/gtest.h>
 

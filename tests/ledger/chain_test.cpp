@@ -1,4 +1,4 @@
-#include "ledger/chain.hpp"
+#include "ledger/keys/chain.hpp"
 
 #include <gtest/gtest.h>
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "ledger/keyring.hpp"
+#include "ledger/keys/keyring.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {

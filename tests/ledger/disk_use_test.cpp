@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "ledger/book.hpp"
 #include "ledger/storage/log_store.hpp"
+#include "ledger/voter/book.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {

@@ -1,4 +1,4 @@
-#include "ledger/inbox.hpp"
+#include "ledger/voter/inbox.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "ledger/key_editions.hpp"
+#include "ledger/keys/key_editions.hpp"
 
 #include <gtest/gtest.h>
 

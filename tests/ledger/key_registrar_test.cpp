@@ -1,4 +1,4 @@
-#include "ledger/key_registrar.hpp"
+#include "ledger/keys/key_registrar.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "ledger/keyring.hpp"
+#include "ledger/keys/keyring.hpp"
 
 #include <gtest/gtest.h>
 #include <sodium.h>

@@ -3,8 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include "ledger/keyring.hpp"
-#include "ledger/roster.hpp"
+#include "ledger/keys/keyring.hpp"
+#include "ledger/membership/roster.hpp"
 #include "tests/ledger/lone_controller.hpp"
 #include "tests/support/loopback_mesh.hpp"
 

@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "base/random.hpp"
-#include "ledger/roster.hpp"
+#include "ledger/membership/roster.hpp"
 
 namespace seawall::ledger {
 

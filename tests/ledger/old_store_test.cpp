@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 #include <rocksdb/db.h>
 
+#include "ledger/membership/roster.hpp"
 #include "ledger/old_store.pb.h"
-#include "ledger/roster.hpp"
 #include "ledger/storage/log_store.hpp"
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"

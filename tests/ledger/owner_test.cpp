@@ -1,9 +1,9 @@
 // Races that chance rarely reaches, scripted against one Owner.
-#include "ledger/owner.hpp"
+#include "ledger/claim/owner.hpp"
 
 #include <gtest/gtest.h>
 
-#include "ledger/verdict.hpp"
+#include "ledger/claim/verdict.hpp"
 #include "tests/ledger/mesh_shape.hpp"
 
 namespace seawall::ledger {

@@ -1,4 +1,4 @@
-#include "ledger/pace.hpp"
+#include "ledger/voter/pace.hpp"
 
 #include <gtest/gtest.h>
 

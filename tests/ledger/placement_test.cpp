@@ -1,4 +1,4 @@
-#include "ledger/placement.hpp"
+#include "ledger/membership/placement.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "ledger/receipts.hpp"
+#include "ledger/voter/receipts.hpp"
 
 #include <gtest/gtest.h>
 

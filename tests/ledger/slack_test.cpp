@@ -1,4 +1,4 @@
-#include "ledger/slack.hpp"
+#include "ledger/claim/slack.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "ledger/unsent.hpp"
+#include "ledger/claim/unsent.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,5 +1,5 @@
 // One voter alone, which is given a new term whenever it has a new run.
-#include "ledger/voter.hpp"
+#include "ledger/voter/voter.hpp"
 
 #include <gtest/gtest.h>
 #include <sys/mount.h>

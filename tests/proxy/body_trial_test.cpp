@@ -1,7 +1,7 @@
 // The trial of whether a server skips unread bodies, and for how long a worker trusts a pass.
 #include <gtest/gtest.h>
 
-#include "proxy/health.hpp"
+#include "proxy/checks/health.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -15,7 +15,7 @@ class BodyTrials : public testing::Test {
   BodyTrials() {
     wanted.set_service("pay");
     wanted.set_application(application.endpoint().to_string());
-    EXPECT_TRUE(soon([&] { return !limbo.bars(application.endpoint()); }));
+    EXPECT_TRUE(soon([&] { return !unconfirmed_requests.bars(application.endpoint()); }));
   }
 
   bool soon(const std::function<bool()>& condition) {
@@ -45,8 +45,8 @@ class BodyTrials : public testing::Test {
   std::vector<std::weak_ptr<void>> permits;
   std::vector<bool> told;
   Loop loop;
-  proxy::Limbo limbo{loop, setup, 0s};
-  proxy::HealthChecks checks{loop, setup, limbo,
+  proxy::UnconfirmedRequests unconfirmed_requests{loop, setup, 0s};
+  proxy::HealthChecks checks{loop, setup, unconfirmed_requests,
                              [this](const auto& decide) {
                                const auto permit = permits.size() < cap ? std::make_shared<int>() : nullptr;
                                permits.emplace_back(permit);

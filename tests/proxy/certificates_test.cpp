@@ -7,7 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/process.hpp"
-#include "proxy/health.hpp"
+#include "proxy/checks/health.hpp"
 #include "proxy/tls/certificates.hpp"
 #include "tests/proxy_support/rig.hpp"
 
@@ -141,8 +141,8 @@ class Certificates : public testing::Test {
   bool is_healthy_after(size_t checks) {
     service.set_health_path("/ready");
     Loop loop;
-    proxy::Limbo limbo(loop, setup, 0s);
-    const proxy::HealthChecks health(loop, setup, limbo,
+    proxy::UnconfirmedRequests unconfirmed_requests(loop, setup, 0s);
+    const proxy::HealthChecks health(loop, setup, unconfirmed_requests,
                                      [](const auto& decide) { decide(std::make_shared<int>()); });
     EXPECT_TRUE(eventually([&] {
       loop.poll();

@@ -1,4 +1,4 @@
-#include "proxy/orphan_file.hpp"
+#include "proxy/unconfirmed/orphan_file.hpp"
 
 #include <gtest/gtest.h>
 

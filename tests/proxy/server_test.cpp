@@ -7,7 +7,7 @@
 #include <latch>
 #include <nlohmann/json.hpp>
 
-#include "proxy/health.hpp"
+#include "proxy/checks/health.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -250,8 +250,8 @@ TEST(HealthChecks, FollowTheApplicationAndTakeAPermitForEachRequest) {
   Loop loop;
   size_t asked = 0;
   size_t granted = 0;
-  proxy::Limbo limbo(loop, setup, 0s);
-  const proxy::HealthChecks checks(loop, setup, limbo, [&](const auto& decide) {
+  proxy::UnconfirmedRequests unconfirmed_requests(loop, setup, 0s);
+  const proxy::HealthChecks checks(loop, setup, unconfirmed_requests, [&](const auto& decide) {
     decide(++asked == 1 ? nullptr : std::make_shared<size_t>(++granted));
   });
   const auto becomes = [&](bool healthy) {
@@ -274,8 +274,8 @@ TEST(HealthChecks, StopAtAFrozenApplicationAndKeepTheirPermitsUntilItReads) {
   setup.mutable_services(0)->set_health_path("/ready");
   Loop loop;
   std::vector<std::weak_ptr<void>> permits;
-  proxy::Limbo limbo(loop, setup, 0s);
-  const proxy::HealthChecks checks(loop, setup, limbo, [&](const auto& decide) {
+  proxy::UnconfirmedRequests unconfirmed_requests(loop, setup, 0s);
+  const proxy::HealthChecks checks(loop, setup, unconfirmed_requests, [&](const auto& decide) {
     if (permits.empty()) application.freeze();
     const auto permit = std::make_shared<bool>();
     permits.emplace_back(permit);

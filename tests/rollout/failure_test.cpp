@@ -1,4 +1,5 @@
-// One test for each row of the failure table in docs/operating/rules.md, and then all of them mixed at random.
+// One test for each row of the failure table in docs/operating/rules.md, and then all of them mixed at
+// random.
 #include "tests/rollout/simulation.hpp"
 
 namespace seawall::rollout {

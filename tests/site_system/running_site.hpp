@@ -58,7 +58,7 @@ class RunningSite : public testing::Test {
   }
 
   /// The keeper is its other child.
-  bool has_understudy() {
+  bool has_standby() {
     return std::ranges::count(read_file(fmt::format("/proc/{0}/task/{0}/children", site->pid())), ' ') > 1;
   }
 

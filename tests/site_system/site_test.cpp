@@ -26,7 +26,7 @@ TEST_F(RunningSite, CarriesOldAndNewConnectionsWhileItsSuccessorStarts) {
   EXPECT_TRUE(is_answered());
   EXPECT_TRUE(connect() && is_answered());
   site->signal(SIGCONT);
-  EXPECT_TRUE(eventually([&] { return is_answered() && !has_understudy(); }));
+  EXPECT_TRUE(eventually([&] { return is_answered() && !has_standby(); }));
   EXPECT_TRUE(is_answered());
 }
 

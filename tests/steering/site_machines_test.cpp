@@ -106,9 +106,9 @@ TEST_F(ThreeMachines, CleanLoadAddsUpAndAGatewayIsKnownOnlyIfAllThatServeKnowIt)
 
 TEST_F(ThreeMachines, AnUnderstudysLoadCountsOnlyInALongHandover) {
   report_all(2);
-  EXPECT_EQ(site.on_understudys_loads(2, {{5e9}, {}}, now)[0].bits_per_s, 6e9);
+  EXPECT_EQ(site.on_standbys_loads(2, {{5e9}, {}}, now)[0].bits_per_s, 6e9);
   now += 4s;
-  site.on_understudys_loads(2, {{5e9}, {}}, now);
+  site.on_standbys_loads(2, {{5e9}, {}}, now);
   report(0, 2);
   EXPECT_EQ(report(1, 2)->loads[0].bits_per_s, 9e9);
 }

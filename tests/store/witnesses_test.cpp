@@ -87,7 +87,7 @@ TEST_F(WitnessesTest, AWriteThatNobodyWitnessesWaitsUntilItsTermEnds) {
 }
 
 TEST_F(WitnessesTest, ATermDoesNotWaitForGatewaysThatAreDown) {
-  witnesses.await(mark_at(7), now, now, [this](Proof given) { proof = given; }, Stake::term);
+  witnesses.await(mark_at(7), now, now, [this](Proof given) { proof = given; }, WriteKind::term);
   witnesses.tick(1, now);
   EXPECT_EQ(proof, Proof::needs_quorum);
 }

@@ -5,7 +5,7 @@
 **Cause.** A request that fitted no step got 422 unless something showed that it belonged to the chain. No list of followers is complete.
 
 **Fix.** The burden of proof is reversed. A 422 needs a stored answer that can be read and is no redirect. Anything else gets 409 `key_answer_withheld`, whose advice is to look the payment up.
-What may run has not changed. The judging is now in pure functions, in ledger/chain.cpp.
+What may run has not changed. The judging is now in pure functions, in ledger/keys/chain.cpp.
 
 | Got 422 | Why |
 | --- | --- |

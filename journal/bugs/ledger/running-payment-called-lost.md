@@ -5,7 +5,7 @@ Renewing a certificate gave a moment of `key_outcome_lost`.
 
 **Cause.** "Running" meant that this gateway had a session with the owner.
 
-**Fix.** Gateways tell each other every second whom they hear (`ledger/key_owners.cpp`). A run is live until nobody has heard it for 10 s, or its
+**Fix.** Gateways tell each other every second whom they hear (`ledger/keys/key_owners.cpp`). A run is live until nobody has heard it for 10 s, or its
 gateway is heard in another.
 
 **Cost.** A small message a second between each two gateways.

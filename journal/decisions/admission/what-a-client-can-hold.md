@@ -2,7 +2,7 @@
 
 | What | Until | What keeps one source from taking it all |
 | --- | --- | --- |
-| A socket, with its TLS state, head and small body | Its last answer is acknowledged, and it has closed | Eviction, and refusal of handshakes (`admission/sockets.cpp`) |
+| A socket, with its TLS state, head and small body | Its last answer is acknowledged, and it has closed | Eviction, and refusal of handshakes (`admission/fairness/sockets.cpp`) |
 | A silent handshake, a lingering flow | See `flows/gateway/connection_table.cpp` | A share for each source |
 | Memory for a large request or a replay | The exchange ends | A reserve (`proxy/worker/held_bytes.cpp`) |
 | A permit | The application has read the request | Weights, and shares for uploads and GETs |

@@ -1,5 +1,5 @@
-// Changes which gateways the mesh has, as docs/operating/operations.md tells an operator to: edit mesh.toml, run
-// `seawall init` again, and reload every node, controllers first. Only the first machine edits.
+// Changes which gateways the mesh has, as docs/operating/operations.md tells an operator to: edit mesh.toml,
+// run `seawall init` again, and reload every node, controllers first. Only the first machine edits.
 #pragma once
 
 #include "lab/world/mesh/console.hpp"

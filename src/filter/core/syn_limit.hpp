@@ -3,7 +3,8 @@
 //
 //   SYN ─▶ watched, or sampled? ─▶ its network's meter ─▶ seen before? ─▶ a second meter
 //
-// A handshake shows that its answer was wanted, and is refunded. journal/decisions/filter/budgets.md has the reasons.
+// A handshake shows that its answer was wanted, and is refunded. journal/decisions/filter/budgets.md has the
+// reasons.
 #pragma once
 
 #include "filter/core/meter.hpp"

@@ -13,9 +13,9 @@ constexpr Duration kReportLife = 2s;
 mesh::NodeId ReplyRouter::note_sender(mesh::NodeId sender) {
   const mesh::NodeId site = mesh::principal_of(sender);
   if (sender == site) {
-    understudied_.erase(site);
+    with_standby_.erase(site);
   } else {
-    understudied_.insert(site);
+    with_standby_.insert(site);
   }
   return site;
 }
@@ -32,8 +32,8 @@ void ReplyRouter::reconsider(Instant now) {
 }
 
 mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {
-  const mesh::NodeId understudy = mesh::understudy_of(site);
-  return understudied_.contains(site) && is_reachable(mesh_, understudy) ? understudy : site;
+  const mesh::NodeId standby = mesh::standby_of(site);
+  return with_standby_.contains(site) && is_reachable(mesh_, standby) ? standby : site;
 }
 
 void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {

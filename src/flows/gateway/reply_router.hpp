@@ -25,7 +25,7 @@ class ReplyRouter {
  public:
   ReplyRouter(mesh::Mesh& mesh, const config::MeshConfig& config) : mesh_(mesh), config_(config) {}
 
-  /// Returns the site for which `sender`, its daemon or its understudy, carries the traffic.
+  /// Returns the site for which `sender`, its daemon or its standby, carries the traffic.
   mesh::NodeId note_sender(mesh::NodeId sender);
   void reply(WayIn way, ByteView ip) { send(Frame::Kind::reply, way, ip); }
   /// Has a site tell the client that `missing`, a segment of its own, did not arrive.
@@ -48,7 +48,7 @@ class ReplyRouter {
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
   absl::flat_hash_map<WayIn, mesh::NodeId> stand_ins_;
-  absl::flat_hash_set<mesh::NodeId> understudied_;
+  absl::flat_hash_set<mesh::NodeId> with_standby_;
   absl::flat_hash_map<WayIn, Instant> dead_ends_;         // When each was last reported.
   absl::flat_hash_map<mesh::NodeId, Instant> shortages_;  // Likewise.
 };

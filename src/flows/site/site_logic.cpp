@@ -19,7 +19,7 @@ SiteLogic::SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& e
       on_arrival_(std::move(on_arrival)),
       flows_(mesh, config, edge, mesh.find_lane(mesh.self())->packet_lanes),
       subscriber_(mesh, config, flows_.directory()),
-      undertaker_(mesh.self(), config, directory(), roster(), edge),
+      flow_resetter_(mesh.self(), config, directory(), roster(), edge),
       started_(now) {}
 
 Forwarder& SiteLogic::add_forwarder(mesh::Mesh& lane, Forwarder::Send send) {
@@ -79,7 +79,7 @@ void SiteLogic::tick(Instant now) {
   }
   if (now >= next_offer_) offer_copies(now);
   if (now >= next_dead_ends_) tell_dead_ends(now);
-  undertaker_.tick(now);
+  flow_resetter_.tick(now);
   orphans_.tick(now);
   for (const auto& forwarder : forwarders_) {
     std::ranges::for_each(forwarder->take_arrivals(), std::ref(on_arrival_));

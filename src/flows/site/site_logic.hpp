@@ -5,9 +5,9 @@
 #pragma once
 
 #include "flows/directory/subscriber.hpp"
+#include "flows/site/flow_resetter.hpp"
 #include "flows/site/forwarder.hpp"
 #include "flows/site/orphans.hpp"
-#include "flows/site/undertaker.hpp"
 
 namespace seawall::flows {
 
@@ -51,7 +51,7 @@ class SiteLogic {
   ArrivalHandler on_arrival_;
   KnownFlows flows_;
   Subscriber subscriber_;
-  Undertaker undertaker_;
+  FlowResetter flow_resetter_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
   Orphans orphans_{roster()};
   std::uint64_t orphans_reset_ = 0;

@@ -1,8 +1,8 @@
 // Reads a request's traits: as digests, for every request, and as text, for the few that are shown.
 #pragma once
 
-#include "admission/traits.hpp"
-#include "ledger/keyring.hpp"
+#include "admission/fairness/traits.hpp"
+#include "ledger/keys/keyring.hpp"
 #include "proxy/worker/ticket.hpp"
 
 namespace seawall::gateway {

@@ -3,7 +3,7 @@
 
 #include "admission/supervisor_end.hpp"
 #include "gateway/supervisor/unread_copies.hpp"
-#include "proxy/health.hpp"
+#include "proxy/checks/health.hpp"
 
 namespace seawall::gateway {
 
@@ -17,14 +17,16 @@ class Applications {
 
   proxy::HealthChecks& health() { return health_; }
   [[nodiscard]] const proxy::HealthChecks& health() const { return health_; }
-  [[nodiscard]] const proxy::Limbo& limbo() const { return limbo_; }
-  proxy::Limbo& limbo() { return limbo_; }
+  [[nodiscard]] const proxy::UnconfirmedRequests& unconfirmed_requests() const {
+    return unconfirmed_requests_;
+  }
+  proxy::UnconfirmedRequests& unconfirmed_requests() { return unconfirmed_requests_; }
 
  private:
   void tick();
 
   admission::Custody& custody_;
-  proxy::Limbo limbo_;
+  proxy::UnconfirmedRequests unconfirmed_requests_;
   UnreadCopies unread_copies_;
   proxy::HealthChecks health_;
   Ticker ticker_;

@@ -9,7 +9,7 @@
 
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
-#include "proxy/health.hpp"
+#include "proxy/checks/health.hpp"
 
 namespace seawall::gateway {
 

@@ -1,7 +1,7 @@
 // Keeps the histories of a gateway's busy clients on disk, so that a restart does not make newcomers of them.
 #pragma once
 
-#include "admission/sources.hpp"
+#include "admission/fairness/sources.hpp"
 #include "base/files.hpp"
 #include "base/loop.hpp"
 #include "base/thread_pool.hpp"

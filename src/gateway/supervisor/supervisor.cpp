@@ -85,7 +85,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
       }) {
   if (predecessor != nullptr && predecessor->has_cap()) {
     admission_.succeed(predecessor->cap());
-    applications_.limbo().trust_previous_run();
+    applications_.unconfirmed_requests().trust_previous_run();
     predecessor_lacked_ = {predecessor->lacked().begin(), predecessor->lacked().end()};
   }
   ledger_.supervise(shards_);
@@ -247,7 +247,7 @@ void Supervisor::share_partners() {
 
 void Supervisor::share_backlogs() {
   wire::Orders orders;
-  for (const Endpoint& application : applications_.limbo().backlogged())
+  for (const Endpoint& application : applications_.unconfirmed_requests().backlogged())
     orders.add_backlogged_applications(application.to_string());
   if (orders.backlogged_applications_size() > 0) broadcast(orders);
 }
@@ -287,7 +287,7 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
        .withdrawn = shut || drain_ || !takes_requests,
        .draining = drain_ || is_dismissed_,
        .takes_guests = takes_requests && stays && levels().congested == 0,
-       .lends = stance_ != Stance::shut && !applications_.limbo().doubts_previous_run(),
+       .lends = stance_ != Stance::shut && !applications_.unconfirmed_requests().doubts_previous_run(),
        .is_exempt = [this](const IpAddress& client) {
          return is_partner(client, handlers_.partners(), node_.config().gateway);
        }});

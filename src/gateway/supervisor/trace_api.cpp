@@ -1,6 +1,6 @@
 #include "gateway/supervisor/trace_api.hpp"
 
-#include "ledger/key_search.hpp"
+#include "ledger/resolve/key_search.hpp"
 #include "proxy/request/log_search.hpp"
 
 namespace seawall::gateway {

@@ -43,17 +43,18 @@ Connections connections_of(const UnreadRecord& record) {
 
 }  // namespace
 
-UnreadCopies::UnreadCopies(node::Node& node, admission::Custody& custody, proxy::Limbo& limbo)
+UnreadCopies::UnreadCopies(node::Node& node, admission::Custody& custody,
+                           proxy::UnconfirmedRequests& unconfirmed_requests)
     : node_(node),
       custody_(custody),
-      limbo_(limbo),
+      unconfirmed_requests_(unconfirmed_requests),
       keyring_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey)),
       binding_("unconfirmed requests of " + node.self().name),
       settled_file_(node.directories().state / "settled-runs") {
   std::ifstream lines(settled_file_);
   for (std::uint64_t run = 0; lines >> run;) settled_runs_.push_back(run);
-  limbo.inherit(permits_for(custody.unread_file().get()));
-  limbo.on_listing(lifetime_.guard(std::bind_front(&UnreadCopies::tell, this)));
+  unconfirmed_requests.inherit(permits_for(custody.unread_file().get()));
+  unconfirmed_requests.on_listing(lifetime_.guard(std::bind_front(&UnreadCopies::tell, this)));
   node.mesh().on_receive(mesh::Topic::unread, lifetime_.guard(std::bind_front(&UnreadCopies::hear, this)));
 }
 
@@ -86,7 +87,7 @@ void UnreadCopies::hear(const mesh::Peer& from, ByteView sealed) {
   if (!text || !record.ParseFromString(*text) || record.requests() == 0) return;
   if (std::ranges::count(settled_runs_, record.run()) > 0) return;
   if (record.boot() == custody_.unread_file().boot() || !honoured_.insert(*text).second) return;
-  limbo_.inherit_from_earlier_boot(permits_for(record.requests()), connections_of(record));
+  unconfirmed_requests_.inherit_from_earlier_boot(permits_for(record.requests()), connections_of(record));
 }
 
 void UnreadCopies::tell(const Connections& connections) {

@@ -7,18 +7,19 @@
 
 #include <deque>
 
-#include "admission/custody.hpp"
-#include "ledger/keyring.hpp"
+#include "admission/cap/custody.hpp"
+#include "ledger/keys/keyring.hpp"
 #include "node/node.hpp"
-#include "proxy/limbo.hpp"
+#include "proxy/unconfirmed/requests.hpp"
 
 namespace seawall::gateway {
 
 class UnreadCopies {
  public:
-  /// Gives `limbo` permits for the previous runs' requests: at once by this host's files, and again whenever
-  /// a copy from before a reboot arrives.
-  UnreadCopies(node::Node& node, admission::Custody& custody, proxy::Limbo& limbo);
+  /// Gives `unconfirmed_requests` permits for the previous runs' requests: at once by this host's files, and
+  /// again whenever a copy from before a reboot arrives.
+  UnreadCopies(node::Node& node, admission::Custody& custody,
+               proxy::UnconfirmedRequests& unconfirmed_requests);
   UnreadCopies(const UnreadCopies&) = delete;
   UnreadCopies& operator=(const UnreadCopies&) = delete;
   ~UnreadCopies();
@@ -31,7 +32,7 @@ class UnreadCopies {
 
   node::Node& node_;
   admission::Custody& custody_;
-  proxy::Limbo& limbo_;
+  proxy::UnconfirmedRequests& unconfirmed_requests_;
   ledger::Keyring keyring_;
   std::string binding_;
   /// The last runs that ended with nothing unread. A holder that was cut off may still have their records.

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/error.hpp"
-#include "ledger/key.hpp"
+#include "ledger/keys/key.hpp"
 
 namespace seawall::ledger::storage {
 

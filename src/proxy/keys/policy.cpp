@@ -8,7 +8,7 @@
 #include <ranges>
 
 #include "config/gateway_settings.hpp"
-#include "ledger/key_account.hpp"
+#include "ledger/keys/key_account.hpp"
 #include "ledger/request.hpp"
 #include "proxy/http/grpc.hpp"
 #include "proxy/keys/credentials.hpp"

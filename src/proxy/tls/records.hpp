@@ -1,6 +1,6 @@
 // The record layer of an established TLS 1.2 or 1.3 connection (RFC 5246, 5288, 7905 and 8446), for either
-// end. It is all that is kept after the handshake, and has no buffer. journal/decisions/tls/tls-records.md says why it is
-// ours.
+// end. It is all that is kept after the handshake, and has no buffer. journal/decisions/tls/tls-records.md
+// says why it is ours.
 #pragma once
 
 #include <optional>

@@ -241,7 +241,7 @@ Task<std::optional<Trouble>> Call::read_head() {
     } else if (on_silence && silent_at < deadline) {
       if (co_await fiber_.wait(silent_at)) continue;
       std::exchange(on_silence, nullptr)();
-      would_be_orphaned_ = is_delivered();  // see proxy/orphans.hpp
+      would_be_orphaned_ = is_delivered();  // see proxy/unconfirmed/orphans.hpp
       if (would_be_orphaned_) application_.reset_on_close(false);
     } else if (!co_await fiber_.wait(awaits_client() ? request_.deadline() : deadline)) {
       upload_was_cut_ = awaits_client();

@@ -1,10 +1,11 @@
 // One service's applications, and a shard's connections to them.
 //
 // A request that is written to a connection just as the application closes it has an unknown outcome, and is
-// never resent: no FIN or reset proves that it went unread (journal/decisions/proxy/connections-to-applications.md). So a
-// connection rests for at most a second, which is less than servers' idle timeouts, and is checked again at
-// the moment it is taken. Some servers close after every answer without saying so, so none is reused until
-// one has stayed open for a while. After a request with a body, BodyReuse decides too.
+// never resent: no FIN or reset proves that it went unread
+// (journal/decisions/proxy/connections-to-applications.md). So a connection rests for at most a second, which
+// is less than servers' idle timeouts, and is checked again at the moment it is taken. Some servers close
+// after every answer without saying so, so none is reused until one has stayed open for a while. After a
+// request with a body, BodyReuse decides too.
 //
 // Over HTTP/2, GOAWAY settles a request that crosses a close, and no body can be mistaken for a request. So
 // neither trial is needed.

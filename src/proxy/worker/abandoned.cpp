@@ -12,7 +12,7 @@ constexpr std::chrono::seconds kPatienceWithHost = 60s;
 void Abandoned::watch(Stream& stream, OnEnd on_end) {
   stream.attach(nullptr);
   stream.finish_sending();
-  stream.reset_on_close(false);  // see proxy/orphans.hpp
+  stream.reset_on_close(false);  // see proxy/unconfirmed/orphans.hpp
   watch_host(stream.socket(), kPatienceWithHost);
   watches_.push_back({&stream, std::move(on_end)});
 }

@@ -1,6 +1,6 @@
 // Whether a worker may reuse a connection to one application after a request with a body.
 //
-// It may if the server has passed a trial (proxy/body_trial.hpp), and is still that server. A server's
+// It may if the server has passed a trial (proxy/checks/body_trial.hpp), and is still that server. A server's
 // connections end with it, so two that were open at the same time lead to the same server. A pass therefore
 // holds for one unbroken run of overlapping connections. It is also renewed, since one server can hand its
 // port to another while both run.

@@ -144,8 +144,8 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   listen_to(machines);
   SiteReport read = read_report(report, *site, *layout_, *services_.atlas);
   if (from != configured->id) {
-    auto loads = machines.on_understudys_loads(machine, std::move(read.loads), now);
-    return scheduler_->on_understudys_loads(*site, std::move(loads), now);
+    auto loads = machines.on_standbys_loads(machine, std::move(read.loads), now);
+    return scheduler_->on_standbys_loads(*site, std::move(loads), now);
   }
   read.lacking_gateway = lacking_gateway(report, services_.node);
   read.is_silent =
@@ -191,7 +191,7 @@ Instant Leader::listen_to(SiteMachines& machines) const {
   Instant latest;
   for (size_t index = 0; index < machines.site().machines.size(); ++index) {
     const config::NodeId daemon = machines.site().machines[index].id;
-    for (const config::NodeId process : {daemon, mesh::understudy_of(daemon)}) {
+    for (const config::NodeId process : {daemon, mesh::standby_of(daemon)}) {
       const mesh::Peer* peer = services_.node.mesh().find_peer(process);
       if (peer == nullptr) continue;
       machines.presume_alive(index, peer->last_heard);

@@ -42,8 +42,8 @@ std::optional<SiteReport> SiteMachines::on_report(size_t machine, SiteReport rep
   return whole;
 }
 
-std::vector<LinkLoad> SiteMachines::on_understudys_loads(size_t machine, std::vector<LinkLoad> loads,
-                                                         Instant now) {
+std::vector<LinkLoad> SiteMachines::on_standbys_loads(size_t machine, std::vector<LinkLoad> loads,
+                                                      Instant now) {
   Heard& heard = heard_[machine];
   heard.alive_at = now;
   if (!heard.report) heard.report = SiteReport{.usable = std::vector(loads.size(), true)};

@@ -17,7 +17,7 @@ class SiteMachines {
   std::optional<SiteReport> on_report(size_t machine, SiteReport report, const MachineNames& drained,
                                       Instant now);
   /// They replace the machine's own once its daemon has long been silent. Returns the whole site's.
-  std::vector<LinkLoad> on_understudys_loads(size_t machine, std::vector<LinkLoad> loads, Instant now);
+  std::vector<LinkLoad> on_standbys_loads(size_t machine, std::vector<LinkLoad> loads, Instant now);
   /// It was heard in another way, as during a handover, so its last report stands.
   void presume_alive(size_t machine, Instant at);
 

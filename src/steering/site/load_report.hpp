@@ -1,4 +1,4 @@
-// A site's load, as its daemon or its understudy tells it to the controllers.
+// A site's load, as its daemon or its standby tells it to the controllers.
 #pragma once
 
 #include "mesh/mesh.hpp"

@@ -25,7 +25,7 @@ class SiteEnd {
     /// Whether each neighbour would hear an announcement if one were ordered.
     std::function<std::vector<bool>()> usable;
     /// False in a handover, until this process has the filter and knows its sessions. Nothing is reported
-    /// then, and the last report stands but for the load, which the understudy tells.
+    /// then, and the last report stands but for the load, which the standby tells.
     std::function<bool()> is_on_duty = [] { return true; };
     /// Takes the gateways that every announcing site knows, or none if that is not known.
     std::function<void(std::set<config::NodeId>)> prefer_gateways = [](const auto&) {};

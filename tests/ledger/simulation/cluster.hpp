@@ -3,9 +3,9 @@
 // stand-ins.
 #pragma once
 
-#include "ledger/placement.hpp"
-#include "ledger/verdict.hpp"
-#include "ledger/voter.hpp"
+#include "ledger/claim/verdict.hpp"
+#include "ledger/membership/placement.hpp"
+#include "ledger/voter/voter.hpp"
 #include "tests/admission/governor.hpp"
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/simulation/network.hpp"

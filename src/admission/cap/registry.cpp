@@ -1,0 +1,81 @@
+#include "admission/cap/registry.hpp"
+
+#include "admission/cap/reservations.hpp"
+#include "admission/cap/witness.hpp"
+#include "node/node.hpp"
+
+namespace seawall::admission {
+
+namespace {
+
+class Registry {
+ public:
+  explicit Registry(node::Node& node)
+      : witness(node.config(), Clock::now()),
+        node_(node),
+        teller_(node.loop(), 1s, [this](Instant now) { tell(now); }) {}
+
+  void on_hearsay(const mesh::Peer& /*from*/, ByteView payload) {
+    if (const auto hearsay = mesh::decode<Hearsay>(payload))
+      book_.handle(*hearsay, node_.config(), Clock::now());
+  }
+
+  void on_reservation(const mesh::Peer& from, ByteView payload) {
+    const auto reservation = mesh::decode<Reservation>(payload);
+    if (reservation && from.role == config::Role::gateway && is_sane(*reservation)) {
+      const Attestation attestation = book_.handle(from.id, *reservation, node_.config(), Clock::now());
+      node_.mesh().send_message(from.id, mesh::Topic::attestations,
+                                as_bytes(attestation.SerializeAsString()));
+    }
+  }
+
+  void on_renewal(const mesh::Peer& from, ByteView payload) {
+    const auto renewal = mesh::decode<Renewal>(payload);
+    if (!renewal || node_.config().find_gateway(from.id) == nullptr) return;
+    const Instant now = Clock::now();
+    const Testimony testimony = witness.handle(from.id, from.run.value, *renewal, now);
+    for (const auto& [silent, permits] : testimony.grants()) book_.note_inherited({silent}, now);
+    node_.mesh().send_datagram(from.id, mesh::Topic::testimonies, as_bytes(testimony.SerializeAsString()));
+  }
+
+  Witness witness;
+
+ private:
+  void tell(Instant now) {
+    const std::string hearsay = book_.hearsay(node_.config(), now).SerializeAsString();
+    for (const config::Member* member : node_.config().members()) {
+      const mesh::Peer* peer = node_.mesh().find_peer(member->id);
+      if (peer != nullptr && peer->reachable)
+        node_.mesh().send_message(member->id, mesh::Topic::hearsay, as_bytes(hearsay));
+    }
+  }
+
+  node::Node& node_;
+  ReservationBook book_;
+  Ticker teller_;
+};
+
+void hold_unread_records(mesh::Mesh& mesh) {
+  const auto records = std::make_shared<std::map<config::NodeId, std::string>>();
+  mesh.on_receive(mesh::Topic::unread, [records](const mesh::Peer& from, ByteView sealed) {
+    if (from.role == config::Role::gateway) (*records)[from.id] = as_text(sealed);
+  });
+  mesh.on_session([records, &mesh](const mesh::Peer& peer) {
+    if (peer.role == config::Role::gateway)
+      mesh.send_message(peer.id, mesh::Topic::unread, as_bytes((*records)[peer.id]));
+  });
+}
+
+}  // namespace
+
+std::shared_ptr<Witness> add_registry(node::Node& node) {
+  if (node.self().role != config::Role::gateway) hold_unread_records(node.mesh());
+  const auto registry = std::make_shared<Registry>(node);
+  node.mesh().on_receive(mesh::Topic::reservations, std::bind_front(&Registry::on_reservation, registry));
+  node.mesh().on_receive(mesh::Topic::hearsay, std::bind_front(&Registry::on_hearsay, registry));
+  node.mesh().on_receive(mesh::Topic::renewals, std::bind_front(&Registry::on_renewal, registry));
+  node.on_reload([registry, &node] { registry->witness.reconfigure(node.config()); });
+  return {registry, &registry->witness};
+}
+
+}  // namespace seawall::admission

@@ -1,0 +1,78 @@
+#include "ledger/claim/claim.hpp"
+
+#include "ledger/claim/claimant.hpp"
+
+namespace seawall::ledger {
+
+class Claim::Holder {
+ public:
+  Holder(std::weak_ptr<Claimant> claimant, Ticket ticket)
+      : claimant_(std::move(claimant)), ticket_(std::move(ticket)) {}
+  Holder(const Holder&) = delete;
+  Holder& operator=(const Holder&) = delete;
+  ~Holder() { settle(sent ? State::lost : State::released); }
+
+  /// Only the first call has any effect.
+  void settle(State state, std::string_view answer = {}) {
+    if (const auto claimant = std::exchange(claimant_, {}).lock()) claimant->settle(ticket_, state, answer);
+    if (twin) twin->settle(state, answer);
+  }
+
+  void mark_sent() {
+    sent = true;
+    if (const auto claimant = claimant_.lock()) claimant->mark_sent(ticket_);
+    if (twin) twin->mark_sent();
+  }
+
+  [[nodiscard]] bool can_release() const {
+    const auto claimant = claimant_.lock();
+    return claimant && claimant->owner().can_release(ticket_) && (!twin || twin->can_release());
+  }
+
+  [[nodiscard]] bool is_repeat() const {
+    return ticket_.attempt.request == Request::repeat || (twin && twin->is_repeat());
+  }
+
+  /// A 409 to the repeat of a lost request says that the first is still running, and a 5xx may not be the
+  /// application's. Neither tells what became of the first, so its key stays lost.
+  [[nodiscard]] State state_after(int status, std::optional<std::string_view> answer) const {
+    if (is_repeat()) {
+      if (status == 409) return State::released;
+      if (status >= 500) return State::lost;
+    }
+    return answer && answer->size() <= kMaxAnswerBytes ? State::answered : State::done;
+  }
+
+  bool sent = false;
+  std::unique_ptr<Holder> twin;  ///< The same key in another scope, which ends as this one does.
+
+ private:
+  std::weak_ptr<Claimant> claimant_;
+  Ticket ticket_;
+};
+
+Claim::Claim(std::weak_ptr<Claimant> claimant, Ticket ticket)
+    : holder_(std::make_unique<Holder>(std::move(claimant), std::move(ticket))) {}
+Claim::Claim(Claim&&) noexcept = default;
+Claim& Claim::operator=(Claim&&) noexcept = default;
+Claim::~Claim() = default;
+
+void Claim::join(Claim former) {
+  former.holder_->twin = std::move(holder_->twin);
+  holder_->twin = std::move(former.holder_);
+}
+bool Claim::can_release() const {
+  return holder_->can_release();
+}
+void Claim::mark_sent() {
+  holder_->mark_sent();
+}
+void Claim::mark_unsent() {
+  holder_->sent = false;
+}
+
+void Claim::complete(std::optional<std::string_view> answer, int status) {
+  holder_->settle(holder_->state_after(status, answer), answer.value_or(""));
+}
+
+}  // namespace seawall::ledger

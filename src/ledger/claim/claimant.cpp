@@ -1,0 +1,325 @@
+#include "ledger/claim/claimant.hpp"
+
+namespace seawall::ledger {
+
+Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, const Path& runtime,
+                   const Keyring& keyring, Readers readers, std::optional<ipc::ShardId> shard, size_t owners)
+    : loop_(loop),
+      mesh_(mesh),
+      config_(config),
+      read_status_(std::move(readers.status)),
+      read_redirect_(std::move(readers.redirect)),
+      run_(owner_run(mesh.self(), mesh.run(), shard)),
+      keyring_(keyring),
+      courier_(mesh),
+      live_owners_(mesh),
+      unsent_(runtime / "ledger-unsent", run_,
+              Unsent::slots_for(
+                  shard ? config.find_origin(config.find_gateway(mesh.self())->origin)->cap_rps : 0, owners)),
+      owner_(run_,
+             {.reachable = [this](NodeId id) { return courier_.reaches({id, mesh::kVoterLane}); },
+              .send = [this](NodeId to,
+                             std::string_view batch) { courier_.send({to, mesh::kVoterLane}, batch); },
+              .on_attempt = [this](const Attempt& attempt) { unsent_.add(attempt); },
+              .reaches_most_seats = [this] { return reaches_most_seats(); },
+              .may_send = [this](NodeId voter) { return may_send(voter); }},
+             owners),
+      inquiries_(run_, courier_, live_owners_, owner_),
+      flush_(loop, flush_period(owners * config.gateways().size()), [this] {
+        owner_.flush();
+        on_work();
+      }) {
+  mesh.on_lane([this](const mesh::Peer& peer) {
+    if (peer.lane != mesh::kVoterLane) return;
+    owner_.handle_session(peer.id);
+    flush_.request();
+  });
+  configure();
+}
+
+void Claimant::configure() {
+  editions_.configure(config_, config_.find_gateway(mesh_.self())->origin);
+}
+
+bool Claimant::reaches_most_seats() const {
+  const auto is_reachable = [this](NodeId id) { return id == mesh_.self() || courier_.reaches(id); };
+  return seats_.count() == 0 || seats_.place(0, is_reachable).size() >= seats_.majority();
+}
+
+void Claimant::survey_slack() {
+  slack_.survey(owner_.layout(), [this](NodeId voter) {
+    const mesh::Peer* peer = mesh_.find_lane({voter, mesh::kVoterLane});
+    return peer != nullptr && peer->reachable ? std::optional(peer->round_trip) : std::nullopt;
+  });
+}
+
+bool Claimant::may_send(NodeId voter) {
+  const std::optional<Instant> later = slack_.take_turn(voter, Clock::now());
+  if (later) held_batches_.set_no_later_than(*later);
+  return !later;
+}
+
+void Claimant::follow(const Roster& roster) {
+  if (!courier_.follow(roster)) return;
+  seats_ = Seats(roster);
+  editions_.follow(roster.key_record());
+  owner_.set_layout(Layout(roster));
+  survey_slack();
+  if (owner_.layout().all_voters().empty()) return;
+  for (const Attempt& orphan : unsent_.take_orphans()) owner_.settle({orphan}, State::released);
+  flush_.request();
+}
+
+void Claimant::receive(const mesh::Peer& from, const Envelope& envelope) {
+  if (envelope.kind == Kind::inquiry) inquiries_.receive(from.address(), as_bytes(envelope.body));
+  if (envelope.kind == Kind::reply) owner_.handle_reply(from.id, envelope.body, Clock::now());
+  flush_.request();
+}
+
+void Claimant::tick(Instant now) {
+  survey_slack();
+  owner_.tick(now);
+  inquiries_.tick(now);
+  if (!is_idle()) flush_.request();
+}
+
+// The request may be a retry, and only the right secret would find its key.
+void Claimant::seek_evidence(const KeyedRequest& request) {
+  constexpr size_t kMaxLookUps = 1000;
+  if (!editions_.is_in_doubt() || owner_.pending() >= kMaxLookUps) return;
+  const auto on_finding = [this](const Finding& finding) { has_found_key_ |= !finding.rivals.empty(); };
+  owner_.look_up(keyring_.key_of(request), on_finding, Clock::now());
+  flush_.request();
+}
+
+void Claimant::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
+  const Instant now = Clock::now();
+  const KeyEditions::Edition* edition = editions_.admit(request);
+  if (edition == nullptr) {
+    seek_evidence(request);
+    return post(loop_, lifetime_.guard([this, claim = Case{.on_decision = std::move(on_decision)}] {
+      conclude(claim, Verdict::unavailable, {});
+      on_work();
+    }));
+  }
+  Attempt attempt{.key = keyring_.key_of(request),
+                  .origin = edition->origin,
+                  .request = request.only_looks ? Request::look : Request::claim};
+  attempt.set_binding(keyring_.binding_of(request));
+  std::vector<std::string> earlier_bindings;
+  for (const std::string_view credential : request.earlier_credentials) {
+    KeyedRequest earlier = request;
+    earlier.credential = credential;
+    earlier_bindings.push_back(keyring_.binding_of(earlier));
+  }
+  try_claim({.attempt = attempt,
+             .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr))),
+             .start = now,
+             .on_decision = std::move(on_decision),
+             .edition = edition,
+             // The rest of a long body goes to the application before it can be compared.
+             .is_repeatable = edition->repeat_lost && !request.is_partial && !request.only_looks,
+             .earlier_bindings = std::move(earlier_bindings),
+             .walk = {{std::string(request.host), std::string(request.target), std::string(request.cookies)}},
+             .may_seek_challenge = request.may_seek_challenge});
+}
+
+std::string_view Claimant::Case::binding_beside(const Attempt* rival) const {
+  const auto earlier =
+      rival != nullptr ? std::ranges::find(earlier_bindings, rival->binding()) : earlier_bindings.end();
+  return earlier != earlier_bindings.end() ? *earlier : attempt.binding();
+}
+
+void Claimant::try_claim(Case claim) {
+  const Attempt attempt = claim.attempt;
+  std::string note = claim.note;
+  const Owner::Answers answers = claim.answers;
+  owner_.claim(
+      attempt, std::move(note),
+      [this, claim = std::move(claim)](Finding finding) mutable {
+        weigh(std::move(claim), std::move(finding));
+      },
+      Clock::now(), answers);
+  flush_.request();
+}
+
+// Voters that are behind may still show the claim of a request that was refused or declined. Only its owner
+// can tell.
+void Claimant::weigh(Case claim, Finding finding) {
+  // A gateway with an old roster, or none, hears the record only on the way to its votes.
+  if (claim.edition->conflicts) {
+    if (finding.won) settle(*finding.won, State::released);
+    return conclude(claim, Verdict::unavailable, {});
+  }
+  if (finding.won && !claim.walk.may_run && claim.attempt.request == Request::claim) {
+    settle(*finding.won, State::released);
+    return conclude(claim, Verdict::mismatch, {});
+  }
+  const auto is_alive = [this](std::uint64_t run) { return live_owners_.locate(run).has_value(); };
+  const Attempt* rival = leading_attempt(finding.rivals);
+  if (claim.attempt.request == Request::look) {
+    if (rival == nullptr && finding.majority_heard) return conclude(claim, Verdict::mismatch, {});
+    if (claim.walk.as_misfit == Verdict::mismatch) claim.walk.as_misfit = Verdict::off_chain;
+  }
+  const Verdict verdict = judge(finding, claim.attempt.key, claim.binding_beside(rival), keyring_, is_alive);
+  // Its client may have paid behind the challenge, and be starting again.
+  if (verdict == Verdict::mismatch && claim.may_seek_challenge &&
+      !Keyring::same_credential(rival->binding(), claim.attempt.binding()))
+    claim.walk.as_misfit = Verdict::in_use;
+  if (verdict == Verdict::outcome_lost && claim.is_repeatable)
+    return repeat(std::move(claim), std::move(finding));
+  const bool may_be_stale =
+      (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
+  Move move = differs_from_step(verdict) ? walk_on(claim.walk, verdict, finding, may_be_stale) : Move();
+  // One voter's word is enough only for an answer that nobody can have set aside since.
+  if (move.kind == Move::Kind::ask_majority ||
+      (!finding.majority_heard && verdict == Verdict::replay &&
+       (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer)))))) {
+    if (claim.answers == Owner::Answers::of_a_majority) return conclude(claim, Verdict::unavailable, {});
+    claim.answers = Owner::Answers::of_a_majority;
+    return try_claim(std::move(claim));
+  }
+  if (move.kind == Move::Kind::follow) return follow_redirect(std::move(claim), finding.rivals);
+  if (move.kind == Move::Kind::replay)
+    return conclude(claim, Verdict::replay, {.answer = std::move(move.answer)});
+  if (move.kind == Move::Kind::look_further)
+    return look_for_follower(std::move(claim), finding.rivals, stored_status(finding).has_value());
+  if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
+  inquiries_.ask(*rival, Clock::now(), [this, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
+    using enum Inquiries::Outcome;
+    if (outcome == settled && !std::exchange(claim.asked_again, true)) return try_claim(std::move(claim));
+    // Even one that differs must wait, since it may follow a redirect that is still being sent.
+    conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
+  });
+}
+
+Move Claimant::walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const {
+  const auto read_redirect = [&](const Destination& destination) {
+    return read_redirect_(stored_answer(finding).value(), destination);
+  };
+  return judge_step(walk,
+                    {verdict, stored_status(finding), is_running, finding.majority_heard, read_redirect});
+}
+
+std::optional<std::string> Claimant::stored_answer(const Finding& finding) const {
+  const Attempt* leading = leading_attempt(finding.rivals);
+  if (leading == nullptr) return std::nullopt;
+  return keyring_.open(leading->key, leading->binding(), finding.answer);
+}
+
+std::optional<int> Claimant::stored_status(const Finding& finding) const {
+  const auto answer = read_status_ ? stored_answer(finding) : std::nullopt;
+  return answer ? read_status_(*answer) : std::nullopt;
+}
+
+// The request may belong further down a chain of redirects.
+void Claimant::look_for_follower(Case claim, Attempts rivals, bool is_readable) {
+  const Key next = keyring_.key_after_redirect(claim.attempt.key);
+  owner_.look_up(
+      next,
+      [this, claim = std::move(claim), rivals = std::move(rivals),
+       is_readable](const Finding& finding) mutable {
+        const State state = leading_attempt(rivals)->state;
+        if (leading_attempt(finding.rivals) == nullptr)
+          return conclude(
+              claim, finding.majority_heard ? verdict_at_end(claim.walk, state) : Verdict::unavailable, {});
+        pass_step(claim.walk, state, is_readable);
+        follow_redirect(std::move(claim), rivals);
+      },
+      Clock::now());
+  flush_.request();
+}
+
+// The application may have acted before it redirected, so that request keeps its key and its answer.
+void Claimant::follow_redirect(Case claim, const Attempts& rivals) {
+  const Keyring::Note note = keyring_.open_note(claim.attempt.key, claim.note).value();
+  claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
+  claim.note = keyring_.seal_note(
+      claim.attempt.key, {.service = note.service, .key = note.key, .account = note.account}, note.unix_s);
+  claim.asked_again = false;
+  claim.answers = Owner::Answers::of_any_voter;
+  claim.redirects.push_back(successor_of(rivals));
+  try_claim(std::move(claim));
+}
+
+// The repeat is a claim of its own, so the key stays with that origin even if the lost attempt never won.
+void Claimant::repeat(Case claim, Finding finding) {
+  if (running_at(finding.rivals)) return conclude(claim, Verdict::running, {});
+  const bool is_same_request = std::ranges::all_of(finding.rivals, [&](const Attempt& rival) {
+    return !rival.is_open() || rival.binding() == claim.binding_beside(&rival);
+  });
+  const std::optional<OriginId> origin =
+      finding.majority_heard && is_same_request ? origin_for_repeat(finding.rivals) : std::nullopt;
+  if (!origin || name_of(*origin).empty() || claim.attempt.request == Request::repeat)
+    return conclude(claim, Verdict::outcome_lost, {});
+  if (origin != claim.attempt.origin) return conclude(claim, Verdict::run_elsewhere, std::move(finding));
+  claim.attempt.request = Request::repeat;
+  try_claim(std::move(claim));
+}
+
+void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
+  if (verdict == Verdict::mismatch) verdict = claim.walk.as_misfit;
+  if (claim.attempt.request != Request::look) ++verdicts_[static_cast<size_t>(verdict)];
+  if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
+  if (finding.won) {
+    // Only they lead to this key, so they must not expire before its claim, nor before its outcome.
+    finding.won->redirects = claim.redirects;
+    for (Attempt& redirect : finding.won->redirects) {
+      redirect.number += 2 * finding.won->attempt.number;  // unlike the copies of an earlier follower
+      owner_.settle({redirect}, State::done);
+    }
+    flush_.request();
+  }
+  Decision decision{.verdict = verdict};
+  if (finding.won) decision.claim.emplace(weak_from_this(), std::move(*finding.won));
+  if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
+  if (verdict == Verdict::run_elsewhere) decision.origin = name_of(leading_attempt(finding.rivals)->origin);
+  claim.on_decision(std::move(decision));
+}
+
+void Claimant::look_up(const Key& key, Owner::OnFinding on_finding) {
+  owner_.look_up(key, std::move(on_finding), Clock::now());
+  flush_.request();
+}
+
+void Claimant::settle(const Ticket& ticket, State state, std::string_view answer) {
+  const std::string sealed =
+      state == State::answered ? keyring_.seal(ticket.attempt.key, ticket.attempt.binding(), answer) : "";
+  owner_.settle(ticket, state, sealed);
+  // A copy that is freed makes room for the next follower's, and only a new one starts a new retention.
+  for (Attempt redirect : ticket.redirects) {
+    if (state != State::released) ++redirect.number;
+    owner_.settle({redirect}, state == State::released ? State::freed : State::done);
+  }
+  flush_.request();
+}
+
+std::optional<std::string> Claimant::running_at(const Attempts& attempts) const {
+  for (const Attempt& attempt : attempts) {
+    const auto owner =
+        attempt.state == State::claimed ? live_owners_.locate(attempt.owner_run) : std::nullopt;
+    if (!owner) continue;
+    const config::Member* member = config_.find_member(owner->node);
+    return member != nullptr ? member->name : live_owners_.name_of(owner->node);
+  }
+  return std::nullopt;
+}
+
+std::string Claimant::name_of(OriginId origin) const {
+  for (const config::Origin& known : config_.origins) {
+    if (origin_id(known.name) == origin) return known.name;
+  }
+  return {};
+}
+
+Tally Claimant::take_tally() {
+  Tally tally;
+  for (std::uint64_t& count : verdicts_) tally.add_verdicts(std::exchange(count, 0));
+  tally.set_claim_ns(std::exchange(claim_time_, {}) / 1ns);
+  tally.set_pending(owner_.pending());
+  tally.set_has_found_key(std::exchange(has_found_key_, false));
+  for (const std::uint64_t edition : editions_.take_used()) tally.add_editions(edition);
+  return tally;
+}
+
+}  // namespace seawall::ledger

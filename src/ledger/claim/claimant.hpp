@@ -1,0 +1,119 @@
+// An Owner on one lane of the mesh, with all that turns a request into a verdict. Each shard has one, which
+// talks to the voters directly, and so has the supervisor, for the operator's questions.
+#pragma once
+
+#include "base/loop.hpp"
+#include "config/mesh_config.hpp"
+#include "ledger/claim/claim.hpp"
+#include "ledger/claim/inquiries.hpp"
+#include "ledger/claim/slack.hpp"
+#include "ledger/claim/unsent.hpp"
+#include "ledger/claim/verdict.hpp"
+#include "ledger/keys/chain.hpp"
+#include "ledger/keys/key_editions.hpp"
+#include "ledger/membership/roster.hpp"
+
+namespace seawall::ledger {
+
+class Claimant : public std::enable_shared_from_this<Claimant> {
+ public:
+  /// Of stored answers.
+  struct Readers {
+    ReadStatus status;
+    ReadRedirect redirect;
+  };
+
+  /// `config` must outlive it. Its maker passes on what arrives on the lane, and calls tick(). `owners` is
+  /// how many share its gateway's load.
+  Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, const Path& runtime,
+           const Keyring& keyring, Readers readers, std::optional<ipc::ShardId> shard = {},
+           size_t owners = 1);
+
+  /// Call it when the config has changed.
+  void configure();
+  void follow(const Roster& roster);
+  void receive(const mesh::Peer& from, const Envelope& envelope);
+  /// Every kOwnerTick, unless it is idle.
+  void tick(Instant now);
+  [[nodiscard]] bool is_idle() const { return owner_.is_idle() && inquiries_.is_idle(); }
+  /// Called when it may have ceased to be idle.
+  std::function<void()> on_work = [] {};
+
+  /// In its present scope alone. Calls back exactly once, within a few seconds and never before it returns.
+  void claim(const KeyedRequest& request, std::function<void(Decision)> on_decision);
+  void look_up(const Key& key, Owner::OnFinding on_finding);
+  /// Encrypts the answer, if the state is answered.
+  void settle(const Ticket& ticket, State state, std::string_view answer = {});
+  void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
+  /// Call it after using owner() directly.
+  void flush_soon() { flush_.request(); }
+
+  Owner& owner() { return owner_; }
+  KeyEditions& editions() { return editions_; }
+  LiveOwners& live_owners() { return live_owners_; }
+  [[nodiscard]] const Keyring& keyring() const { return keyring_; }
+  [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
+  /// The name of a gateway that may still be sending the request of one of these.
+  [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
+  /// Empty if the mesh has no such origin any more.
+  [[nodiscard]] std::string name_of(OriginId origin) const;
+  /// What has happened since the last call.
+  Tally take_tally();
+
+ private:
+  struct Case {
+    Attempt attempt;
+    std::string note;
+    Instant start;
+    std::function<void(Decision)> on_decision;
+    const KeyEditions::Edition* edition = nullptr;
+    bool is_repeatable = false;
+    bool asked_again = false;
+    std::vector<Attempt> redirects;
+    Owner::Answers answers = Owner::Answers::of_any_voter;
+    std::vector<std::string> earlier_bindings;
+    Walk walk;
+    bool may_seek_challenge = false;
+
+    /// The rival's binding if this request would once have had it, and otherwise its own.
+    [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;
+  };
+
+  void try_claim(Case claim);
+  void weigh(Case claim, Finding finding);
+  Move walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const;
+  [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
+  void look_for_follower(Case claim, Attempts rivals, bool is_readable);
+  void follow_redirect(Case claim, const Attempts& rivals);
+  void repeat(Case claim, Finding finding);
+  void conclude(const Case& claim, Verdict verdict, Finding finding);
+  void seek_evidence(const KeyedRequest& request);
+  [[nodiscard]] bool reaches_most_seats() const;
+  void survey_slack();
+  bool may_send(NodeId voter);
+
+  Loop& loop_;
+  const mesh::Mesh& mesh_;
+  const config::MeshConfig& config_;
+  ReadStatus read_status_;
+  ReadRedirect read_redirect_;
+  std::uint64_t run_;
+  Keyring keyring_;
+  KeyEditions editions_{keyring_.fingerprint()};
+  Seats seats_{Roster()};
+  Courier courier_;
+  LiveOwners live_owners_;
+  Unsent unsent_;
+  Owner owner_;
+  Inquiries inquiries_;
+  Batcher flush_;
+  Slack slack_;
+  Timer held_batches_{loop_, [this](Instant) { owner_.flush(); }};
+
+  std::array<std::uint64_t, kVerdictCount> verdicts_{};
+  Duration claim_time_{};
+  bool has_found_key_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace seawall::ledger

@@ -1,0 +1,405 @@
+#include "ledger/claim/owner.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr Duration kRepeatPeriod = 1s;
+constexpr Duration kMaxQueueing = 1s;
+constexpr size_t kFullBatchClaims = 32;
+/// For each voter, over all owners of a gateway, and the least for one of them.
+constexpr size_t kMaxUnconfirmedBytes = 64 << 20;
+constexpr size_t kMinUnconfirmedBytes = 8 << 20;
+constexpr Duration kSlow = 750ms;
+/// After this, only votes that are already on their way are waited for. It outlasts the replacement of a
+/// voter that has died.
+constexpr Duration kAskingSpan = 3s;
+/// With most seats out of reach no replacement would help, and a refusal is due within 2 s.
+constexpr Duration kAskingSpanIfCutOff = 1500ms;
+constexpr std::uint64_t kTicksUntilCutOff = 4;
+/// A longer answer is fetched apart. The votes on all claims that may be pending must fit in a session.
+constexpr std::int32_t kInlineAnswerBytes = 2048;
+
+bool has(const auto& voters, NodeId voter) {
+  return std::ranges::find(voters, voter) != voters.end();
+}
+
+void learn(Finding& finding, Item rival) {
+  if (offered_bytes(rival) > 0) rival.attempt.state = State::answered_elsewhere;
+  merge_attempt(finding.rivals, rival.attempt);
+  const Attempt* leading = leading_attempt(finding.rivals);
+  if (leading == nullptr || leading->state != State::answered)
+    finding.answer.clear();  // it has been set aside
+  if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
+    finding.answer = rival.blob;
+}
+
+/// Its answer may still be on its way to the voters that are to store it.
+bool is_just_answered(const Attempt& attempt) {
+  return attempt.state == State::answered_elsewhere && attempt.time_s < kClaimWindow / 1s;
+}
+
+/// Any order would do, so long as all owners use the same.
+std::pair<std::uint64_t, std::uint64_t> rank_of(const Attempt& attempt) {
+  return {attempt.owner_run, attempt.number};
+}
+
+bool is_outranked(const Attempt& own, const Attempts& others) {
+  return std::ranges::any_of(others, [&](const Attempt& other) {
+    return other.state == State::claimed && rank_of(other) > rank_of(own);
+  });
+}
+
+}  // namespace
+
+Witnesses Owner::Poll::voters(bool yes, bool no) const {
+  Witnesses voters;
+  for (const Ballot& ballot : ballots) {
+    if ((yes && ballot.vote == Vote::Kind::yes) || (no && ballot.vote == Vote::Kind::no))
+      voters.push_back(ballot.voter);
+  }
+  return voters;
+}
+
+bool Owner::Poll::is_beaten(const History& history) const {
+  return std::ranges::any_of(ballots, [&](const Ballot& one) {
+    Witnesses backers;
+    for (const Ballot& ballot : ballots) {
+      if (ballot.vote == Vote::Kind::no && ballot.backs == one.backs) backers.push_back(ballot.voter);
+    }
+    return history.is_quorum(backers);
+  });
+}
+
+Owner::Owner(std::uint64_t run, Links links, size_t owners)
+    : run_(run),
+      links_(std::move(links)),
+      max_unconfirmed_bytes_(std::max(kMaxUnconfirmedBytes / owners, kMinUnconfirmedBytes)),
+      throttle_(owners) {}
+
+void Owner::set_layout(Layout layout) {
+  for (Range range = 0; range < kRangeCount; ++range) {
+    if (layout.open_term(range).number != layout_.open_term(range).number) failing_.reset(range);
+  }
+  redirect_updates(std::exchange(layout_, std::move(layout)));
+  pending_.for_each([this](std::uint64_t, Poll& poll) {
+    if (poll.ticket.attempt.stamp == layout_.open_term(poll.range()).number) return;
+    enter_open_term(poll);
+    ask_voters(poll);
+  });
+}
+
+// A voter that joins may have read the others' logs before an update on its way gets there, and nobody reads
+// the log of one that has left. So the update goes to the first, or to all who remain.
+void Owner::redirect_updates(const Layout& earlier) {
+  std::vector<std::pair<NodeId, std::string>> unstored;
+  unstored.reserve(outboxes_.size());
+  for (const auto& [voter, outbox] : outboxes_) unstored.emplace_back(voter, outbox.unstored());
+  std::erase_if(outboxes_, [&](const auto& outbox) { return !layout_.all_voters().contains(outbox.first); });
+  std::set<std::tuple<NodeId, std::uint64_t, std::uint64_t, State>> redirected;
+  for (const auto& [addressee, bytes] : unstored) {
+    for (std::string_view updates = bytes; const auto update = take_item(updates);) {
+      const Range range = range_of(update->attempt.key);
+      const bool has_left = !layout_.lists(addressee, range);
+      for (const NodeId voter : layout_.voters(range)) {
+        const bool is_needed = has_left || !earlier.lists(voter, range);
+        const auto& attempt = update->attempt;
+        if (is_needed && redirected.emplace(voter, attempt.owner_run, attempt.number, attempt.state).second)
+          outboxes_[voter].add_update(attempt, update->blob);
+      }
+    }
+  }
+}
+
+void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
+                  Answers answers) {
+  if (queue_.empty() && throttle_.allows_another(pending_.size())) {
+    start(attempt, std::move(note), std::move(on_finding), now, answers);
+  } else {
+    queue_.push_back({attempt, std::move(note), std::move(on_finding), now, answers});
+  }
+}
+
+void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
+  start({.key = key, .request = Request::look}, {}, std::move(on_finding), now, Answers::of_any_voter);
+}
+
+void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
+                  Answers answers) {
+  Poll& poll = pending_.add();
+  poll.ticket = {attempt};
+  poll.finding = {};
+  poll.ticket.attempt.owner_run = run_;
+  poll.ticket.attempt.number = pending_.newest();
+  poll.note = std::move(note);
+  poll.began = now;
+  poll.answers = answers;
+  poll.on_finding = std::move(on_finding);
+  if (!poll.only_looks()) links_.on_attempt(poll.ticket.attempt);
+  enter_open_term(poll);
+  ask_voters(poll);
+  if (++unflushed_claims_ >= kFullBatchClaims) flush();
+}
+
+void Owner::enter_open_term(Poll& poll) {
+  poll.ticket.attempt.stamp = layout_.open_term(poll.range()).number;
+  poll.ballots.clear();
+  fetches_.end(poll.ticket.attempt.number);
+  for (const NodeId voter : layout_.voters(poll.range())) poll.ballots.push_back({{{voter}}});
+}
+
+bool Owner::congested(NodeId voter) {
+  return outboxes_[voter].unconfirmed_bytes() > max_unconfirmed_bytes_;
+}
+
+bool Owner::usable(NodeId voter) {
+  return links_.reachable(voter) && !congested(voter);
+}
+
+void Owner::ask_voters(Poll& poll) {
+  for (Ballot& ballot : poll.ballots) {
+    const NodeId voter = ballot.voter.member.node;
+    if (ballot.awaited || !usable(voter)) continue;
+    ballot.awaited = true;
+    if (!has(poll.ticket.asked, voter)) poll.ticket.asked.push_back(voter);
+    outboxes_[voter].add_ask(with_answer_limit(poll.ticket.attempt, kInlineAnswerBytes), poll.note);
+  }
+}
+
+void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
+  const bool is_ours = ticket.attempt.owner_run == run_;
+  if (is_ours) won_.erase(ticket.attempt.number);
+  const auto voters = layout_.voters(range_of(ticket.attempt.key));
+  // A voter that was not asked may have copied the claim, and a key must not stay held for want of a release.
+  const bool all_should_hear = (state == State::released && !ticket.asked.empty()) || !is_ours;
+
+  Attempt update = ticket.attempt;
+  update.request = Request::update;
+  update.state = state;
+  for (const NodeId voter : voters) {
+    if (!has(ticket.asked, voter) && (all_should_hear ? congested(voter) : !usable(voter))) continue;
+    outboxes_[voter].add_update(update, state == State::answered ? answer : "");
+  }
+}
+
+void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
+  const auto head = take<ReplyHead>(reply);
+  if (!head || head->batch.owner_run != run_) return;
+  if (const auto outbox = outboxes_.find(from); outbox != outboxes_.end()) outbox->second.handle_reply(*head);
+
+  while (const auto vote = take<Vote>(reply)) {
+    Poll* poll = pending_.find(vote->number);
+    if (poll != nullptr && poll->ticket.attempt.stamp != vote->term) poll = nullptr;
+    bool has_outcome = false;
+    std::uint32_t offered = 0;
+    std::pair<std::uint64_t, std::uint64_t> backs;
+    for (std::uint32_t i = 0; i < vote->rivals; ++i) {
+      const auto rival = take_item(reply);
+      if (!rival) return;
+      has_outcome |= rival->attempt.holds_key() && !rival->attempt.is_open();
+      if (rival->attempt.holds_key()) backs = std::max(backs, rank_of(rival->attempt));
+      offered = std::max(offered, offered_bytes(*rival));
+      if (poll != nullptr) learn(poll->finding, *rival);
+    }
+    if (poll == nullptr) continue;
+    auto* ballot =
+        std::ranges::find(poll->ballots, from, [](const Ballot& one) { return one.voter.member.node; });
+    if (ballot == poll->ballots.end()) continue;
+    *ballot = {.voter = {{from, head->voter_run}, vote->complete},
+               .vote = vote->kind,
+               .shows_open = vote->kind == Vote::Kind::no && !has_outcome,
+               .offered_bytes = offered,
+               .cast = now,
+               .backs = backs};
+    if (fetches_.source_of(vote->number) == from) fetches_.end(vote->number);
+    review(vote->number, now);
+  }
+  start_fetches();
+  start_queued(now);
+}
+
+bool Owner::awaits_votes(const Poll& poll) const {
+  return std::ranges::any_of(poll.ballots, [&](const Ballot& ballot) {
+    return ballot.awaited && links_.reachable(ballot.voter.member.node);
+  });
+}
+
+bool Owner::is_tired(const Poll& poll, Instant now) const {
+  return now - poll.began >= (ticks_cut_off_ >= kTicksUntilCutOff ? kAskingSpanIfCutOff : kAskingSpan);
+}
+
+// All within reach have voted, and the attempt has not won. Is it worth asking them again?
+bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
+  const Attempt* rival = leading_attempt(poll.finding.rivals);
+  const bool tired = is_tired(poll, now);
+  const bool is_claimed = rival != nullptr && rival->state == State::claimed;
+  // Attempts that split the vote would wait for each other, and give up together. So all but one yield at
+  // once.
+  if (is_claimed && heard && !poll.only_looks() && !poll.is_beaten(layout_.history(poll.range())))
+    return !tired && !is_outranked(poll.ticket.attempt, poll.finding.rivals);
+  // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
+  if ((is_claimed || (rival != nullptr && is_just_answered(*rival))) && now - poll.began < kSlow) return true;
+  return !tired && (heard ? rival == nullptr && !poll.only_looks() : !failing_[poll.range()]);
+}
+
+void Owner::review(std::uint64_t number, Instant now) {
+  Poll& poll = *pending_.find(number);
+  const History& history = layout_.history(poll.range());
+  const Attempt* rival = leading_attempt(poll.finding.rivals);
+  const bool late = now - poll.began >= kClaimWindow;
+  const bool decided = !late && history.decides(poll.voters(true, false));
+  const bool won = decided && !poll.only_looks() && (rival == nullptr || rival->is_open());
+  const bool heard = won || history.decides(poll.voters(true, true));
+  const bool trusts_answer = heard || poll.answers == Answers::of_any_voter;
+  const bool ends =
+      won || late || (rival == nullptr ? decided : rival->state == State::answered && trusts_answer);
+  if (!ends && nearest_offer(poll) != nullptr) return fetches_.want(number);
+  if (!ends && (awaits_votes(poll) || should_wait(poll, heard, now))) return;
+
+  if (heard || is_tired(poll, now)) failing_[poll.range()] = !heard;
+  poll.finding.majority_heard = heard;
+  if (now - poll.began >= kSlow && rival == nullptr) {
+    throttle_.on_slow(pending_.size(), number, pending_.newest());
+  } else {
+    throttle_.on_quick(pending_.size());
+  }
+  fetches_.end(number);
+  pending_.remove(number, [&](Poll& ended) { finish(ended, won); });
+}
+
+void Owner::finish(Poll& poll, bool won) {
+  const OnFinding on_finding = std::exchange(poll.on_finding, nullptr);
+  if (won) {
+    won_.insert(poll.ticket.attempt.number);
+    poll.finding.won = std::move(poll.ticket);
+    return on_finding(std::move(poll.finding));
+  }
+  if (!poll.only_looks()) {
+    poll.finding.lingers = !can_release(poll.ticket);
+    settle(poll.ticket, State::released);
+  }
+  // Of claims that split the vote, the highest is the one that goes on, so a repeat should hear of that one.
+  if (const Attempt* rival = leading_attempt(poll.finding.rivals);
+      rival != nullptr && rival->state == State::claimed)
+    std::ranges::sort(poll.finding.rivals, std::greater(), rank_of);
+  // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
+  const bool may_be_kept = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
+    return ballot.vote == Vote::Kind::abstain || ballot.offered_bytes > 0;
+  });
+  const bool is_expected = std::ranges::any_of(poll.ballots, &Ballot::shows_open);
+  for (Attempt& rival : poll.finding.rivals) {
+    if (rival.state != State::answered_elsewhere || (is_expected && is_just_answered(rival))) continue;
+    // Its owner died before it had told them all, and the logs would take up to 15 s to.
+    if (is_expected) settle({rival}, rival.state);
+    if (!may_be_kept) rival.state = State::done;
+  }
+  on_finding(std::move(poll.finding));
+}
+
+void Owner::start_queued(Instant now) {
+  while (!queue_.empty()) {
+    const bool overdue = now - queue_.front().since >= kMaxQueueing;
+    if (!overdue && !throttle_.allows_another(pending_.size())) return;
+    Queued claim = std::move(queue_.front());
+    queue_.pop_front();
+    if (overdue) {
+      claim.on_finding({});
+    } else {
+      start(claim.attempt, std::move(claim.note), std::move(claim.on_finding), now, claim.answers);
+    }
+  }
+}
+
+Owner::Ballot* Owner::nearest_offer(Poll& poll) const {
+  const Attempt* rival = leading_attempt(poll.finding.rivals);
+  if (rival == nullptr || rival->state != State::answered_elsewhere) return nullptr;
+  Ballot* nearest = nullptr;
+  for (Ballot& ballot : poll.ballots) {
+    if (ballot.offered_bytes > 0 && links_.reachable(ballot.voter.member.node) &&
+        (nearest == nullptr || ballot.cast < nearest->cast))
+      nearest = &ballot;
+  }
+  return nearest;
+}
+
+// A fetch is the same ask again, with no limit on the answer.
+void Owner::start_fetches() {
+  while (const auto number = fetches_.take_next()) {
+    Poll& poll = *pending_.find(*number);
+    Ballot* offer = nearest_offer(poll);
+    if (offer == nullptr) continue;
+    offer->awaited = true;
+    fetches_.begin(*number, offer->voter.member.node, offer->offered_bytes);
+    outboxes_[offer->voter.member.node].add_ask(poll.ticket.attempt, poll.note);
+  }
+}
+
+// A voter may be saying no because of an attempt whose release it missed.
+void Owner::repair(const Poll& poll) {
+  for (const Attempt& rival : poll.finding.rivals) {
+    if (!rival.holds_key()) settle({rival}, rival.state);
+  }
+}
+
+void Owner::handle_session(NodeId voter) {
+  if (const auto outbox = outboxes_.find(voter); outbox != outboxes_.end()) outbox->second.repeat_all();
+  pending_.for_each([&](std::uint64_t number, Poll& poll) {
+    for (Ballot& ballot : poll.ballots) ballot.awaited &= ballot.voter.member.node != voter;
+    if (fetches_.source_of(number) == voter) fetches_.end(number);
+  });
+}
+
+void Owner::tick(Instant now) {
+  ticks_cut_off_ = links_.reaches_most_seats() ? 0 : ticks_cut_off_ + 1;
+  // Callbacks may start attempts, which wait for the next tick.
+  pending_.for_each([&](std::uint64_t number, Poll& poll) {
+    if (const auto source = fetches_.source_of(number); source && !links_.reachable(*source))
+      fetches_.end(number);
+    review(number, now);
+    if (pending_.find(number) == nullptr || awaits_votes(poll) || nearest_offer(poll) != nullptr) return;
+    repair(poll);
+    ask_voters(poll);
+  });
+  start_fetches();
+  start_queued(now);
+  if (now < next_repeat_) return;
+  next_repeat_ = now + kRepeatPeriod;
+  for (auto& [voter, outbox] : outboxes_) outbox.repeat_failed();
+}
+
+void Owner::flush() {
+  unflushed_claims_ = 0;
+  for (auto& [voter, outbox] : outboxes_) {
+    if (!outbox.has_queue() || !links_.may_send(voter)) continue;
+    outbox.flush(run_, max_unconfirmed_bytes_ / 2,
+                 [&](std::string_view message) { links_.send(voter, message); });
+  }
+}
+
+bool Owner::has_unstored_updates() const {
+  std::map<std::tuple<std::uint64_t, std::uint64_t, Range>, std::set<NodeId>> lacking;
+  for (const auto& [voter, outbox] : outboxes_) {
+    const std::string bytes = outbox.unstored();
+    for (std::string_view updates = bytes; const auto update = take_item(updates);)
+      lacking[{update->attempt.owner_run, update->attempt.number, range_of(update->attempt.key)}].insert(
+          voter);
+  }
+  return std::ranges::any_of(lacking, [this](const auto& update) {
+    return std::ranges::all_of(layout_.voters(std::get<2>(update.first)), [&](NodeId voter) {
+      return update.second.contains(voter) || !links_.reachable(voter);
+    });
+  });
+}
+
+bool Owner::is_idle() const {
+  return pending() == 0 && std::ranges::all_of(outboxes_, [](const auto& one) { return one.second.empty(); });
+}
+
+bool Owner::can_release(const Ticket& ticket) const {
+  const Term& term = layout_.open_term(range_of(ticket.attempt.key));
+  const auto is_reachable = [this](NodeId voter) { return links_.reachable(voter); };
+  return std::ranges::all_of(ticket.asked, is_reachable) ||
+         std::cmp_greater_equal(std::ranges::count_if(term.members, is_reachable, &Member::node),
+                                term.quorum);
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,31 @@
+#include "ledger/claim/verdict.hpp"
+
+namespace seawall::ledger {
+
+std::string_view to_string(Verdict verdict) {
+  constexpr std::array<std::string_view, kVerdictCount> kNames{
+      "proceed",  "replay",      "running", "held",          "outcome_lost", "answer_withheld",
+      "mismatch", "unavailable", "in_use",  "run_elsewhere", "off_chain"};
+  return kNames[static_cast<size_t>(verdict)];
+}
+
+Verdict judge(Finding& finding, const Key& key, std::string_view binding, const Keyring& keyring,
+              const IsAlive& is_alive) {
+  if (finding.won) return Verdict::proceed;
+  const Attempt* rival = leading_attempt(finding.rivals);
+  if (rival == nullptr) return finding.lingers ? Verdict::held : Verdict::unavailable;
+  // Without a majority, a bare claim may never have won, or may have been released.
+  if (rival->state == State::claimed && !finding.majority_heard) return Verdict::unavailable;
+  if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;
+  if (rival->state < State::done)
+    return is_running(*rival, is_alive) ? Verdict::running : Verdict::outcome_lost;
+  if (rival->binding() != binding)
+    return Keyring::has_account(binding) ? Verdict::answer_withheld : Verdict::in_use;
+  if (rival->state == State::answered_elsewhere) return Verdict::running;  // a later retry will get it
+  auto answer = keyring.open(key, binding, finding.answer);
+  if (!answer) return Verdict::answer_withheld;
+  finding.answer = std::move(*answer);
+  return Verdict::replay;
+}
+
+}  // namespace seawall::ledger

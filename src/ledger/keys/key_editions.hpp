@@ -1,0 +1,79 @@
+// A gateway's part in key_use.hpp. Each reload may bring a new edition of a service's settings, and a shard
+// goes on with the old one for requests that it has begun, or for all if the reload fails there. So a request
+// says by which it was read, and is judged by that.
+#pragma once
+
+#include <map>
+
+#include "base/time.hpp"
+#include "config/mesh_config.hpp"
+#include "ledger/attempt.hpp"
+#include "ledger/keys/moved_hosts.hpp"
+
+namespace seawall::ledger {
+
+class KeyEditions {
+ public:
+  struct Edition {
+    KeyUse use;
+    config::KeyScope scope;  ///< The present one.
+    MovedHosts moved_hosts;
+    OriginId origin;  ///< Whose applications it sends to.
+    bool repeat_lost = false;
+    bool is_present = false;
+    bool conflicts = false;
+    bool was_used = false;
+    Instant in_use_until;
+  };
+
+  /// What this gateway knows of its secret. It counts only while the record is empty, as it is after an
+  /// upgrade.
+  enum class Evidence : std::uint8_t {
+    awaited,
+    lacking,  ///< There are keys, and nothing to try it on.
+    against,
+    enough,
+  };
+
+  explicit KeyEditions(std::uint64_t secret) : secret_(secret) {}
+
+  /// Throws Error if these settings would make it refuse requests that it takes now.
+  void check(const config::MeshConfig& mesh) const;
+  void configure(const config::MeshConfig& mesh, const std::string& origin);
+  void follow(const KeyRecord& record);
+  /// Evidence that is enough stays so.
+  void weigh(Evidence evidence);
+  /// One key that is found does not outweigh an answer that the secret cannot open.
+  void note_found_key() {
+    if (evidence_ != Evidence::against) weigh(Evidence::enough);
+  }
+
+  /// Null if the request must be refused. An edition is never deleted.
+  const Edition* admit(const KeyedRequest& request);
+  /// Those that have admitted a request since the last call. The supervisor notes the uses of all owners.
+  std::vector<std::uint64_t> take_used();
+  void note_use(std::uint64_t edition, Instant now);
+  [[nodiscard]] std::vector<KeyUse> in_use(Instant now) const;
+
+  /// Its secret enters the record only if the ledger has no keys, or an operator forces it.
+  [[nodiscard]] bool is_in_doubt() const {
+    return !editions_.empty() && record_.entries().empty() && evidence_ != Evidence::enough;
+  }
+  [[nodiscard]] bool has_proof() const { return evidence_ == Evidence::enough; }
+  [[nodiscard]] bool lacks_evidence() const { return is_in_doubt() && evidence_ == Evidence::lacking; }
+  [[nodiscard]] bool has_other_secret() const;
+  /// Why requests are refused under the present settings, or empty.
+  [[nodiscard]] const std::string& objection() const { return objection_; }
+
+ private:
+  [[nodiscard]] KeyUse use_of(const config::MeshConfig& mesh, const config::Service& service) const;
+  void review();
+
+  std::uint64_t secret_;
+  Evidence evidence_ = Evidence::awaited;
+  KeyRecord record_;
+  std::map<std::uint64_t, Edition> editions_;  ///< By config::key_edition().
+  std::string objection_;
+};
+
+}  // namespace seawall::ledger

@@ -1,0 +1,38 @@
+#include "ledger/resolve/surveys.hpp"
+
+namespace seawall::ledger {
+
+constexpr Duration kPatience = 3s;
+
+void Surveys::ask(Survey survey, const std::set<NodeId>& voters, Instant now, OnResult on_result) {
+  survey.set_id(++asked_);
+  pending_[asked_] = {
+      survey.limit(), now + kPatience, {.unheard = {voters.begin(), voters.end()}}, std::move(on_result)};
+  for (const NodeId voter : voters) station_.send({voter, mesh::kVoterLane}, wrap(Kind::survey, survey));
+}
+
+void Surveys::receive(NodeId from, std::string_view body) {
+  const auto reply = parse<SurveyReply>(body);
+  const auto pending = reply ? pending_.find(reply->id()) : pending_.end();
+  if (pending == pending_.end()) return;
+  Result& result = pending->second.result;
+  std::erase(result.unheard, from);
+  for (std::string_view items = reply->attempts(); const auto item = take_item(items);) {
+    std::string& note = result.notes[item->attempt.key];
+    if (note.empty()) note = item->blob;
+  }
+  while (result.notes.size() > pending->second.limit) result.notes.erase(std::prev(result.notes.end()));
+}
+
+void Surveys::tick(Instant now) {
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    const auto here = next++;
+    const auto is_reachable = [this](NodeId voter) { return station_.reachable(voter); };
+    if (now < here->second.deadline && std::ranges::any_of(here->second.result.unheard, is_reachable))
+      continue;
+    Pending done = std::move(pending_.extract(here).mapped());
+    done.on_result(std::move(done.result));
+  }
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,418 @@
+#include "ledger/voter/book.hpp"
+
+#include <bit>
+#include <numeric>
+#include <ranges>
+
+namespace seawall::ledger {
+namespace {
+
+constexpr std::uint32_t kFormat = 3;
+constexpr int kAgeSteps = 32;  // space is given back up to one step after the retention
+constexpr int kMaxRunStarts = 32;
+constexpr int kMaxTermStarts = 256;
+constexpr Duration kHeadPeriod = 1s;
+constexpr Duration kIdleHeadPeriod = 5s;
+constexpr std::int32_t kRewriteAfterS = 10;
+constexpr size_t kMaxRewrites = 10'000;  // at a time, since claims wait meanwhile
+/// Opening reads up to so many records for each open key, and rewriting adds one to as many.
+constexpr size_t kRecordsPerOpenKey = 8;
+
+std::uint64_t in_ms(Duration span) {
+  return span / 1ms;
+}
+
+}  // namespace
+
+Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier)
+    : store_(store), run_(run), retention_(retention) {
+  head_.set_format(kFormat);
+  if (const auto stored = store.open(); stored && !head_.ParseFromString(*stored))
+    throw DiskError("the ledger's head is damaged");
+  if (head_.format() != kFormat)
+    throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
+                    kFormat);
+  if (store.has_lost_keys()) disown_past();
+  running_since_ = now - std::chrono::milliseconds(head_.running_ms());
+  set_time(now);
+  newest_s_ = now_s_ + kIdleHeadPeriod / 1s;  // the head's time may be behind the records'
+  durable_end_ = committed_end_ = end_at_head_ = store.end();
+
+  auto& starts = *head_.mutable_run_starts();
+  if (!starts.empty() && starts.rbegin()->run() == earlier.run() && store.end() >= earlier.position()) {
+    run_ = earlier.run();
+  } else {
+    *starts.Add() = end();
+  }
+  if (head_.first_run() == 0) head_.set_first_run(starts[0].run());
+  if (starts.size() > kMaxRunStarts) {
+    starts.erase(starts.begin());
+    head_.set_dropped_runs(head_.dropped_runs() + 1);
+  }
+  find_open_keys();
+}
+
+void Book::set_time(Instant now) {
+  running_ = now - running_since_;
+  now_s_ = running_ / 1s;
+  loaded_key_.reset();  // some of its attempts may have expired
+}
+
+Attempts& Book::load(const Key& key) {
+  if (loaded_key_ == key) return loaded_;
+  loaded_.erase(loaded_.begin(), loaded_.end());
+  const storage::Group group = store_.find(key);
+  is_readable_ = std::ranges::count(group, storage::kUnreadable, &storage::Record::blob) == 0;
+  for (const storage::Record& record : is_readable_ ? group : storage::Group()) {
+    if (record.blob == storage::kFiller) continue;
+    const auto attempt = std::bit_cast<Attempt>(record);
+    if (!has_expired(std::int64_t{now_s_} - attempt.time_s)) loaded_.push_back(attempt);
+  }
+  loaded_key_ = key;
+  return loaded_;
+}
+
+const Attempts& Book::attempts(const Key& key) {
+  return load(key);
+}
+
+std::optional<std::string_view> Book::blob(const Attempt& stored) {
+  return stored.blob == storage::kNoBlob ? std::nullopt : store_.read_blob(stored.blob);
+}
+
+std::optional<State> Book::state_of(const Attempt& attempt) {
+  for (const Attempt& known : load(attempt.key)) {
+    if (known.is_same(attempt)) return known.state;
+  }
+  return std::nullopt;
+}
+
+bool Book::can_read(const Key& key) {
+  load(key);
+  return is_readable_;
+}
+
+void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
+  if (has_expired(attempt.time_s)) return;
+  Attempt stored = attempt;
+  stored.time_s = now_s_ - attempt.time_s;
+  Attempts& attempts = load(attempt.key);
+  // Only an outcome may take the place of damaged records: anything less could free a key that has one.
+  if (!is_readable_ && (attempt.is_open() || !attempt.holds_key())) return;
+  auto* known = std::ranges::find_if(attempts, [&](const Attempt& one) { return one.is_same(attempt); });
+  const bool had_answer = known != attempts.end() && known->state == State::answered;
+  const bool lacked_note = known != attempts.end() && known->is_open() && known->blob == storage::kNoBlob;
+  Attempt* changed = merge_attempt(attempts, stored, via);
+  if (changed == nullptr && lacked_note && attempt.is_open() && !blob.empty()) changed = known;
+  if (changed == nullptr) return;
+
+  if (changed->is_open()) {
+    if (changed->blob == storage::kNoBlob && !blob.empty()) changed->blob = store_.append_blob(blob);
+  } else if (changed->state != State::answered) {
+    changed->blob = storage::kNoBlob;
+  } else if (!had_answer) {
+    changed->blob = store_.append_blob(blob);
+  }
+  newest_s_ = std::max(newest_s_, changed->time_s);
+  note_stamp(changed->stamp, store_.end());
+  store_loaded();
+}
+
+void Book::restore_answer(const Attempt& attempt, std::string_view answer) {
+  for (Attempt& known : load(attempt.key)) {
+    if (!known.is_same(attempt) || known.state != State::answered || blob(known)) continue;
+    known.blob = store_.append_blob(answer);
+    return store_loaded();
+  }
+}
+
+void Book::store_loaded() {
+  records_.clear();
+  for (const Attempt& attempt : loaded_) records_.push_back(std::bit_cast<storage::Record>(attempt));
+  note_if_open(*loaded_key_, store_.end());
+  store_.append(records_);
+  is_readable_ = true;
+}
+
+void Book::note_if_open(const Key& key, Position position) {
+  const Attempt* leading = leading_attempt(load(key));
+  if (leading != nullptr && leading->is_open()) {
+    open_[key] = {position,        now_s_,         leading->state == State::claimed ? leading->owner_run : 0,
+                  leading->time_s, leading->stamp, leading->blob};
+  } else {
+    open_.erase(key);
+  }
+}
+
+void Book::note_stamp(TermNumber stamp, Position position) {
+  auto& starts = *head_.mutable_term_starts();
+  if (!starts.empty() && stamp.value <= starts.rbegin()->term()) return;
+  if (starts.size() >= kMaxTermStarts) {
+    starts[1].set_position(starts[0].position());
+    starts.erase(starts.begin());
+  }
+  Head::TermStart& start = *starts.Add();
+  start.set_term(stamp.value);
+  start.set_position(position);
+  head_changed_ = true;
+}
+
+void Book::find_open_keys() {
+  absl::flat_hash_map<Key, Position> candidates;
+  const Position first = std::max(head_.open_from(), store_.begin());
+  for (Position position = first; position < store_.end();) {
+    for (const storage::Record& record : store_.read(position, 4096)) {
+      const Position at = position++;
+      if (record.blob >= storage::kFiller) continue;
+      const auto attempt = std::bit_cast<Attempt>(record);
+      note_stamp(attempt.stamp, at);  // the head that had it may be damaged
+      if (attempt.is_open()) {
+        candidates[attempt.key] = at;
+      } else if (attempt.holds_key()) {
+        candidates.erase(attempt.key);
+      }
+    }
+  }
+  for (const auto& [key, position] : candidates) note_if_open(key, position);
+}
+
+// An application's outage leaves many keys open for a whole retention, so none is written more than it must
+// be.
+bool Book::needs_rewriting(const Open& open, TermNumber stamp) const {
+  const bool is_note_old = open.note != storage::kNoBlob && open.note >= store_.blobs_begin() &&
+                           open.note <= std::midpoint(store_.blobs_begin(), store_.blobs_end());
+  return now_s_ - open.logged_s >= kRewriteAfterS &&
+         (open.stamp < stamp || is_note_old ||
+          store_.end() - open.position > kRecordsPerOpenKey * open_.size());
+}
+
+// The note is written again too, since blobs expire sooner than keys. The new stamp is news even to a voter
+// that knows the outcome, so an outcome that we missed at the end of a term comes back in its log.
+void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
+  std::vector<std::pair<Position, Key>> due;
+  for (const auto& [key, open] : open_) {
+    if (has_expired(std::int64_t{now_s_} - open.time_s) || needs_rewriting(open, stamps[range_of(key)]))
+      due.emplace_back(open.position, key);
+  }
+  std::ranges::sort(due);
+  due.resize(std::min(due.size(), kMaxRewrites));
+  for (const auto& [position, key] : due) {
+    note_if_open(key, position);
+    if (!open_.contains(key) || !store_.has_room()) continue;
+    for (Attempt& attempt : loaded_) {
+      if (const auto note = blob(attempt)) attempt.blob = store_.append_blob(std::string(*note));
+      attempt.stamp = std::max(attempt.stamp, stamps[range_of(key)]);
+      note_stamp(attempt.stamp, store_.end());
+    }
+    store_loaded();
+  }
+  Position oldest = store_.end();
+  for (const auto& [key, open] : open_) oldest = std::min(oldest, open.position);
+  head_.set_open_from(oldest);
+}
+
+void Book::expire() {
+  const std::uint64_t now_ms = head_.running_ms();
+  const auto expired_end = [&](auto& ages, Duration retention) {
+    std::uint64_t end = 0;
+    for (; !ages.empty() && now_ms - ages[0].running_ms() > in_ms(retention); ages.erase(ages.begin()))
+      end = ages[0].end();
+    return end;
+  };
+  const auto is_step_due = [&](const auto& ages, Duration retention) {
+    return ages.empty() || now_ms - ages.rbegin()->running_ms() >= in_ms(retention / kAgeSteps);
+  };
+  const auto add_step = [&](auto& ages, std::uint64_t end) {
+    Head::Age& step = *ages.Add();
+    step.set_running_ms(now_ms);
+    step.set_end(end);
+  };
+  const Duration blob_retention = std::min(answer_retention_, retention_);
+  store_.expire(expired_end(*head_.mutable_ages(), retention_),
+                expired_end(*head_.mutable_blob_ages(), blob_retention));
+
+  // Keys age in steps that are at least as long, so one cut serves both.
+  auto& blob_ages = *head_.mutable_blob_ages();
+  if (!is_step_due(blob_ages, blob_retention)) return;
+  add_step(blob_ages, store_.cut());
+  if (is_step_due(head_.ages(), retention_)) add_step(*head_.mutable_ages(), store_.end());
+}
+
+bool Book::head_is_due() const {
+  const Duration period = store_.end() == end_at_head_ ? kIdleHeadPeriod : kHeadPeriod;
+  return in_ms(running_) >= head_.running_ms() + in_ms(period);
+}
+
+void Book::set_progress(Head::Progress progress) {
+  *head_.mutable_progress() = std::move(progress);
+  head_changed_ = true;
+}
+
+void Book::disown_past(const Reach& known) {
+  head_.set_dropped_runs(std::max(head_.dropped_runs(), known.dropped_runs()) + head_.run_starts_size());
+  head_.clear_progress();
+  head_.clear_run_starts();
+  head_changed_ = true;
+}
+
+void Book::note_failed_import() {
+  head_.set_import_failed(true);
+  head_changed_ = true;
+}
+
+void Book::age_open_keys(TermNumber term, Duration age) {
+  const auto latest_s = static_cast<std::int32_t>(now_s_ - std::min(age, 2 * retention_) / 1s);
+  std::vector<Key> keys;
+  for (const auto& [key, open] : open_) {
+    if (open.stamp < term && open.time_s > latest_s) keys.push_back(key);
+  }
+  std::ranges::sort(keys);
+  for (const Key& key : keys) {
+    if (load(key).empty() || !store_.has_room()) continue;
+    for (Attempt& attempt : loaded_) {
+      if (attempt.is_open() && attempt.stamp < term) attempt.time_s = std::min(attempt.time_s, latest_s);
+    }
+    store_loaded();
+    loaded_key_.reset();  // some may have expired by this
+    note_if_open(key, store_.end() - records_.size());
+  }
+}
+
+void Book::commit() {
+  if (prepare_commit()) store_.commit();
+  durable_end_ = committed_end_;
+}
+
+void Book::finish_commit() {
+  store_.finish_commit();
+  durable_end_ = committed_end_;
+}
+
+void Book::start_commit() {
+  if (prepare_commit()) store_.start_commit();
+}
+
+bool Book::prepare_commit() {
+  if (head_is_due()) {
+    records_per_s_ = 1000.0 * (store_.end() - end_at_head_) / (in_ms(running_) - head_.running_ms());
+    head_.set_running_ms(in_ms(running_));
+    expire();
+    end_at_head_ = store_.end();
+    head_changed_ = true;
+  }
+  if (!head_changed_ && store_.end() == committed_end_) return false;
+  if (head_changed_) store_.set_head(head_.SerializeAsString());
+  head_changed_ = false;
+  committed_end_ = store_.end();
+  return true;
+}
+
+std::vector<std::uint64_t> Book::runs() const {
+  std::vector<std::uint64_t> runs;
+  if (head_.run_starts_size() >= kMaxRunStarts) return runs;
+  for (const Mark& start : head_.run_starts()) runs.push_back(start.run());
+  return runs;
+}
+
+Mark Book::end() const {
+  Mark end;
+  end.set_run(run_);
+  end.set_position(store_.end());
+  return end;
+}
+
+Reach Book::reach() const {
+  Reach reach;
+  for (const Mark& start : head_.run_starts()) reach.add_runs(start.run());
+  reach.set_end(durable_end_);
+  reach.set_first_run(head_.first_run());
+  reach.set_dropped_runs(head_.dropped_runs());
+  return reach;
+}
+
+// The two logs are one up to the end of the last run that both have. With none, the other has dropped
+// all of this one's runs, or this has dropped the other's, or is another disk.
+bool Book::falls_short_of(const Reach& reach) const {
+  Position end = store_.end();
+  for (const Mark& start : std::views::reverse(head_.run_starts())) {
+    if (std::ranges::count(reach.runs(), start.run()) > 0) return end < reach.end();
+    end = start.position();
+  }
+  return reach.first_run() == head_.first_run() && reach.dropped_runs() > head_.dropped_runs();
+}
+
+// If this disk is an old copy, it ends the mark's run early, and later runs have used the positions since.
+Position Book::position_after(const Mark& mark, TermNumber floor) const {
+  Position position = store_.begin();
+  const auto& runs = head_.run_starts();
+  if (auto run = std::ranges::find(runs, mark.run(), &Mark::run); run != runs.end())
+    position =
+        std::max(position, std::min(mark.position(), ++run == runs.end() ? store_.end() : run->position()));
+  const auto& terms = head_.term_starts();
+  const auto term = std::ranges::lower_bound(terms, floor.value, {}, &Head::TermStart::term);
+  return std::max(position, term == terms.end() ? store_.end() : term->position());
+}
+
+void Book::read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out) {
+  out.clear();
+  if (from >= store_.end()) return;
+  Position unreadable_end = 0;
+  for (const storage::Record& record : store_.read(from, limit)) {
+    out.push_back(record.blob >= storage::kFiller ? std::nullopt
+                                                  : std::optional(std::bit_cast<Attempt>(record)));
+    if (record.blob == storage::kUnreadable) unreadable_end = from + out.size();
+  }
+  if (unreadable_end <= head_.unreadable_end()) return;
+  head_.set_unreadable_end(unreadable_end);
+  head_changed_ = true;
+  commit();
+}
+
+std::optional<Book::Specimen> Book::specimen() {
+  constexpr Position kLastRecords = 4096;
+  const auto specimen_of = [this](const Attempt& stored) {
+    const bool is_kept =
+        stored.blob < storage::kFiller && stored.blob >= store_.blobs_begin() && for_sending(stored);
+    const auto bytes = is_kept ? blob(stored) : std::nullopt;
+    return bytes ? std::optional(Specimen{stored, std::string(*bytes)}) : std::nullopt;
+  };
+  for (Position back = 1; back <= store_.end() - store_.begin();
+       back += back < kLastRecords ? 1 : back / 16) {
+    if (auto found = specimen_of(std::bit_cast<Attempt>(store_.read(store_.end() - back, 1).front())))
+      return found;
+  }
+  for (const auto& [key, open] : open_) {
+    for (const Attempt& attempt : open.note != storage::kNoBlob ? load(key) : Attempts()) {
+      if (auto found = specimen_of(attempt)) return found;
+    }
+  }
+  return std::nullopt;
+}
+
+bool Book::misses_answers() {
+  constexpr Position kSteps = 128;  // each is this part of the way from the log's end
+  for (Position back = 1; back <= store_.end() - store_.begin(); back += 1 + back / kSteps) {
+    const storage::Record record = store_.read(store_.end() - back, 1).front();
+    if (record.blob >= storage::kFiller || record.blob < store_.blobs_begin()) continue;
+    // A later record may have put it right.
+    for (const Attempt& attempt : load(record.key)) {
+      if (attempt.state == State::answered && attempt.blob >= store_.blobs_begin() && !blob(attempt))
+        return true;
+    }
+  }
+  return false;
+}
+
+bool Book::has_unreadable(TermNumber floor) const {
+  return head_.unreadable_end() > position_after({}, floor);
+}
+
+// The age is rounded down, so that no number of copies makes a key expire early.
+std::optional<Attempt> Book::for_sending(Attempt stored) const {
+  const std::int64_t age_s = std::int64_t{now_s_} - stored.time_s;
+  if (has_expired(age_s)) return std::nullopt;
+  stored.time_s = std::max<std::int64_t>(age_s - 1, 0);
+  return stored;
+}
+
+}  // namespace seawall::ledger

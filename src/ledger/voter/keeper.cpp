@@ -1,0 +1,99 @@
+#include "ledger/voter/keeper.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "identity/profile.hpp"
+#include "ledger/wire.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+using config::Role;
+
+constexpr Duration kSavePeriod = 1s;
+
+}  // namespace
+
+Keeper::Keeper(node::Node& node)
+    : node_(node),
+      file_(node.directories().state / "ledger-reach"),
+      authority_(node.authority()),
+      saver_(std::in_place, node.loop(), 1),
+      ticker_(node.loop(), kSavePeriod, [this](Instant) { save(); }) {
+  const auto stored = parse<Reaches>(std::filesystem::exists(file_) ? read_file(file_) : "");
+  if (!stored || stored->authority() != authority_) return;
+  for (const Reach& reach : stored->reaches()) reaches_[reach.voter()] = reach;
+}
+
+Keeper::~Keeper() {
+  saver_.reset();
+  try {
+    if (has_news_ || is_saving_) write_file(file_, all().SerializeAsString());
+  } catch (const std::exception& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+void Keeper::receive(config::NodeId voter, std::string_view body) {
+  auto reach = parse<Reach>(body);
+  if (!reach) return;
+  reach->set_voter(voter.value);
+  reach->set_unix_s(std::time(nullptr));
+  if (reach->wants_receipt()) owed_[voter] = reach->serial();
+  const bool is_first = reaches_.insert_or_assign(voter.value, std::move(*reach)).second;
+  has_news_ = true;
+  if (is_first || !owed_.empty()) save();
+}
+
+std::string Keeper::message() const {
+  return wrap(Kind::reaches, all());
+}
+
+Reaches Keeper::all() const {
+  Reaches all;
+  all.set_authority(authority_);
+  for (const auto& [voter, reach] : reaches_) {
+    if (node_.config().find_member(config::NodeId{voter}) != nullptr ||
+        is_recent(reach, node_.config().ledger.retention))
+      *all.add_reaches() = reach;
+  }
+  return all;
+}
+
+void Keeper::save() {
+  if (is_saving_ || !std::exchange(has_news_, false)) return;
+  is_saving_ = true;
+  const auto write = [file = file_, reaches = all()] {
+    write_file(file, reaches.SerializeAsString());
+    return true;
+  };
+  saver_->run(write, [this, owed = std::exchange(owed_, {})](const Outcome<bool>& saved) {
+    is_saving_ = false;
+    if (std::exchange(error_, saved.error) != saved.error && !saved.value) spdlog::warn("{}", error_);
+    has_news_ |= !saved.value;
+    for (const auto& [voter, serial] : owed) {
+      std::string receipt = header_for(Kind::receipt);
+      put(receipt, serial);
+      if (saved.value) node_.mesh().send_message(voter, mesh::Topic::ledger, as_bytes(receipt));
+    }
+    if (!owed_.empty()) save();
+  });
+}
+
+SiteKeeper::SiteKeeper(node::Node& site) : keeper_(site) {
+  site.mesh().on_receive(mesh::Topic::ledger, [this](const mesh::Peer& from, ByteView bytes) {
+    const auto envelope = unwrap(as_text(bytes));
+    if (from.role != Role::site && envelope && envelope->kind == Kind::reach)
+      keeper_.receive(from.id, envelope->body);
+  });
+  site.mesh().on_session([this, &site](const mesh::Peer& peer) {
+    if (peer.role != Role::site)
+      site.mesh().send_message(peer.id, mesh::Topic::ledger, as_bytes(keeper_.message()));
+  });
+}
+
+bool is_recent(const Reach& reach, Duration retention) {
+  return std::time(nullptr) - reach.unix_s() <= retention / 1s;
+}
+
+}  // namespace seawall::ledger

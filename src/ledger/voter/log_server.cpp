@@ -1,0 +1,122 @@
+#include "ledger/voter/log_server.hpp"
+
+#include "ledger/wire.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr size_t kMaxFeeds = 2 * kRangeCount;
+/// What it costs to pass over a record, in bytes sent.
+constexpr size_t kScanCost = 8;
+
+}  // namespace
+
+void LogServer::handle_pull(NodeId reader, Pull pull, Instant now) {
+  const std::vector<Range> ranges = ranges_in(decode_ranges(pull.ranges()));
+  std::deque<Feed>& feeds = readers_[reader].feeds;
+  if (ranges.empty() || std::cmp_not_equal(pull.floors_size(), ranges.size()) || feeds.size() >= kMaxFeeds)
+    return;
+  Feed& feed = feeds.emplace_back(Feed{.at = pull.from(), .deadline = now + kPullSpan});
+  for (int i = 0; i < pull.floors_size(); ++i) feed.floors[ranges[i]] = {pull.floors(i)};
+  feed.pull = std::move(pull);
+}
+
+std::vector<std::pair<NodeId, Page>> LogServer::poll(const Layout& layout, Instant now) {
+  std::vector<std::pair<NodeId, Page>> pages;
+  const Mark end = book_.end();
+  for (auto& [node, reader] : readers_) {
+    for (size_t spent = 0; !reader.feeds.empty() && reader.next_page <= now + 1ms && spent < page_bytes_;) {
+      Feed& feed = reader.feeds.front();
+      const Mark& wanted = feed.pull.until();
+      const Position until =
+          wanted.run() == end.run() ? std::min(wanted.position(), end.position()) : end.position();
+      Page& page = pages.emplace_back(node, Page()).second;
+      const size_t cost = fill(feed, until, page);
+      page.set_sent_ns(now.time_since_epoch().count());
+      spent += cost;
+
+      // Keeping up with the log is part of voting, and only what goes beyond that yields to a queue.
+      const double keeping_up = feed.pull.answers() ? 0 : 2 * book_.records_per_s() * sizeof(Attempt);
+      const double rate = std::max<double>(feed.pull.bytes_per_s(), 1e3) + keeping_up;
+      reader.next_page = std::max(reader.next_page, now - 5ms) + from_seconds(cost / rate);
+
+      const bool reached = feed.at.position() >= until;
+      if (reached || reader.next_page >= feed.deadline) {
+        page.mutable_last()->set_reached(reached);
+        describe_end(feed, layout, *page.mutable_last());
+      } else {
+        reader.feeds.push_back(std::move(feed));
+      }
+      reader.feeds.pop_front();
+    }
+  }
+  return pages;
+}
+
+Instant LogServer::next_page() const {
+  Instant next = Instant::max();
+  for (const auto& [node, reader] : readers_) {
+    if (!reader.feeds.empty()) next = std::min(next, reader.next_page);
+  }
+  return next;
+}
+
+size_t LogServer::fill(Feed& feed, Position until, Page& page) {
+  Position position = book_.position_after(feed.at, {std::ranges::min(feed.pull.floors())});
+  std::string& out = *page.mutable_attempts();
+  size_t scanned = 0;
+  const auto has_room = [&] { return out.size() + scanned * kScanCost < page_bytes_; };
+  while (position < until && has_room()) {
+    book_.read(position, std::min<Position>(until - position, 128), records_);
+    for (auto record = records_.begin(); record != records_.end() && has_room();
+         ++record, ++position, ++scanned) {
+      if (!*record) continue;
+      const Attempt& attempt = **record;
+      const std::optional<TermNumber>& floor = feed.floors[range_of(attempt.key)];
+      if (floor && attempt.stamp >= *floor) add(attempt, feed.pull.answers(), out);
+    }
+  }
+  feed.at = book_.end();
+  feed.at.set_position(position);
+  *page.mutable_next() = feed.at;
+  page.set_pull(feed.pull.id());
+  page.set_index(feed.pages++);
+  return out.size() + scanned * kScanCost;
+}
+
+void LogServer::add(const Attempt& stored, bool answers, std::string& out) {
+  auto attempt = book_.for_sending(stored);
+  if (!attempt) return;
+  if (answers) {
+    const auto answer = stored.state == State::answered ? book_.blob(stored) : std::nullopt;
+    if (answer) put_item(out, *attempt, *answer);
+  } else if (!stored.is_open()) {
+    if (stored.state == State::answered) attempt->state = State::answered_elsewhere;
+    put_item(out, *attempt);
+  } else if (book_.open_keys().contains(stored.key)) {
+    // Otherwise the outcome comes later in the log, and says all that the claim does.
+    for (const Attempt& known : book_.attempts(stored.key)) {
+      if (known.is_same(stored) && known.is_open()) put_item(out, *attempt, book_.blob(known).value_or(""));
+    }
+  }
+}
+
+void LogServer::describe_end(const Feed& feed, const Layout& layout, Page::Last& last) const {
+  *last.mutable_end() = book_.end();
+  RangeSet ahead;
+  for (Range range = 0; range < kRangeCount; ++range) {
+    if (!feed.floors[range]) continue;
+    // A log that was read with a record missing makes nobody complete. Being in no term says so.
+    const bool is_whole = !book_.has_unreadable(*feed.floors[range]);
+    last.add_terms(is_whole ? layout.open_term(range).number.value : 0);
+    // Until there is a roster, our disk may be from another ledger.
+    const TermNumber complete = layout.ledger() == 0 || !is_whole ? TermNumber() : follower_.complete(range);
+    last.add_complete(complete.value);
+    last.add_answers_complete(std::min(complete, follower_.answers_complete(range)).value);
+    ahead[range] = complete > *feed.floors[range];
+  }
+  if (!feed.pull.answers() && feed.at.position() == last.end().position() && ahead.any())
+    follower_.add_cursors(ahead, *last.mutable_cursors());
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,64 @@
+#include "proxy/unconfirmed/orphan_file.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+namespace seawall::proxy {
+namespace {
+
+/// A time that is too early costs only a question to the application.
+constexpr Duration kTimeSlack = 10s;
+
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return "boot-" + id;
+}
+
+bool write(const Path& file, const OrphanFile::Connections& connections) {
+  std::string lines = boot_id() + "\n";
+  for (const auto& [connection, expiry] : connections) {
+    lines += fmt::format("{} {} {}\n", connection.first.to_string(), connection.second.to_string(),
+                         expiry.time_since_epoch() / 1ms);
+  }
+  write_file(file, lines);
+  return true;
+}
+
+}  // namespace
+
+OrphanFile::Connections OrphanFile::read(const Path& file) {
+  std::ifstream lines(file);
+  std::string boot;
+  lines >> boot;
+  const bool has_rebooted = boot != boot_id();
+  Connections connections;
+  std::uint64_t expiry_ms = 0;
+  for (std::string own, peer; lines >> own >> peer >> expiry_ms;) {
+    const Connection connection(Endpoint::parse(own).value_or(Endpoint()),
+                                Endpoint::parse(peer).value_or(Endpoint()));
+    connections[connection] = has_rebooted ? Instant() : Instant(std::chrono::milliseconds(expiry_ms));
+  }
+  return connections;
+}
+
+OrphanFile::OrphanFile(Loop& loop, Path file)
+    : file_(std::move(file)), saved_(std::make_shared<Connections>(read(file_))), disk_(loop, 1) {}
+
+void OrphanFile::save(std::shared_ptr<const Connections> connections) {
+  const auto is_alike = [](const auto& present, const auto& saved) {
+    return present.first == saved.first && present.second < saved.second + kTimeSlack;
+  };
+  if (is_saving_ || (!has_failed_ && std::ranges::equal(*connections, *saved_, is_alike))) return;
+  saved_ = std::move(connections);
+  is_saving_ = true;
+  disk_.run([file = file_, connections = saved_] { return write(file, *connections); },
+            [this](const Outcome<bool>& outcome) {
+              is_saving_ = false;
+              if (!outcome.value && !has_failed_) spdlog::warn("{}", outcome.error);
+              has_failed_ = !outcome.value;
+            });
+}
+
+}  // namespace seawall::proxy
