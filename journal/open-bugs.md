@@ -1,6 +1,6 @@
 # Open bugs without a test, and limits that are no bugs
 
-The README lists the open bugs that have a test. Model testers and the developers found the rest, mostly by reading. Each is owed a test.
+[Known issues](../docs/known-issues.md) lists the open bugs that have a test. Model testers and the developers found the rest, mostly by reading. Each is owed a test.
 
 ## Without a test
 

@@ -4,7 +4,7 @@
 past 32 MiB of an archive. Hiding also did damage: a mask broke a PNG's checksum, and a list's page was cut to 25 bytes. Every earlier fix had added a format or a guess,
 and a model tester had then found the next.
 
-**Decision.** What is recognised and cannot be searched, or reads in two ways, is withheld. No more formats will be added, and [the manual](../../../docs/integrating/hiding.md#formats) lists them.
+**Decision.** What is recognised and cannot be searched, or reads in two ways, is withheld. No more formats will be added, and [the manual](../../../docs/reference/hiding.md#formats) lists them.
 The defence that does not depend on the list is an application with no reachable address, so `seawall init` refuses a public one that `public_applications` does not name.
 Only `init` checks that, so an installed profile still loads. Documentation ranges count as public, as they do for masks.
 `init` cannot know what a host name will resolve to, so the gateway leaves a name's public addresses out. Refusing the whole answer would let a stray AAAA record stop a service.

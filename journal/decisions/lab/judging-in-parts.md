@@ -36,7 +36,7 @@ have outlived a killed process without any write. I did not try it, because a pa
 
 ## Figures
 
-`bench-judge`, on one core of a busy machine, with two packets a request. The current figures are in [promises.md](../../../docs/concepts/promises.md#the-history).
+`bench-judge`, on one core of a busy machine, with two packets a request. The current figures are in [promises.md](../../../docs/lab/checks.md#the-history).
 
 | | JSON lines, one judge | Now |
 | --- | --- | --- |
