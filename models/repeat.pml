@@ -1,4 +1,4 @@
-/* The repeat of a lost request (docs/internals/ledger.md, "Lost outcomes"), within one term of claim.pml.
+/* The repeat of a lost request (docs/internals/ledger.md, "Claims"), within one term of claim.pml.
  *
  * An application that knows its keys may get a request again, but only if no other origin's has had it. So the
  * property is that all attempts that are sent have one origin.

@@ -29,7 +29,7 @@ paths:
   /v1/attacks:
     get:
       summary: The newest attack reports
-      externalDocs: {url: attacks.md#reports}
+      externalDocs: {url: api.md#attack-reports-and-the-webhook}
       parameters:
         - {name: count, in: query, schema: {type: integer, minimum: 1}}
       responses: *object
@@ -41,7 +41,7 @@ paths:
         default: *error
     post:
       summary: Start the store of a new mesh, or replace one that is lost
-      externalDocs: {url: operations.md#founding}
+      externalDocs: {url: ../operating/recovery.md#founding}
       requestBody:
         required: true
         content:
@@ -203,7 +203,7 @@ paths:
   /v1/steering:
     get:
       summary: Each site's load and announcements, and the latest decisions
-      externalDocs: {url: steering.md}
+      externalDocs: {url: ../operating/steering.md}
       responses: &steering
         "200": {description: Steering's state, content: {application/json: {schema: {$ref: "#/components/schemas/Steering"}}}}
         default: *error
@@ -269,7 +269,7 @@ paths:
   /v1/ledger:
     get:
       summary: The ledger's voters
-      externalDocs: {url: ledger.md}
+      externalDocs: {url: ../internals/ledger.md}
       responses: &ledger
         "200": {description: The ledger's state, content: {application/json: {schema: {$ref: "#/components/schemas/Ledger"}}}}
         default: *error
@@ -327,7 +327,7 @@ paths:
     parameters: *gateway
     get:
       summary: The lines of its access log for one request id or one key. It needs a writer
-      externalDocs: {url: tracing.md}
+      externalDocs: {url: ../operating/tracing.md}
       parameters:
         - {name: id, in: query, schema: {type: string}, example: mkwdrbqhfnstjcpgdwhb}
         - {name: key, in: query, description: Or key_base64, schema: {type: string}}
@@ -381,7 +381,7 @@ paths:
     parameters: *gateway
     post:
       summary: Say what became of one request
-      externalDocs: {url: lost-outcomes.md}
+      externalDocs: {url: ../operating/lost-outcomes.md}
       requestBody:
         required: true
         content:

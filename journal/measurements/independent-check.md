@@ -241,14 +241,14 @@ In `lossy.txt` the flood is four and then eight times all sites' capacity, so no
 
 | Run | Violation | What the record shows | Cause |
 | --- | --- | --- | --- |
-| `slow` | 2 spans with the cap unused | 1,709 receipts of 1,800, where 1,710 are owed, early in a burst with answers of 35 ms | Seawall's. A [known limit](../../docs/internals/cap.md#limits) |
+| `slow` | 2 spans with the cap unused | 1,709 receipts of 1,800, where 1,710 are owed, early in a burst with answers of 35 ms | Seawall's. A [known limit](../decisions/admission/cap-shares-and-door.md#limits-as-built) |
 | `frozen` | 30 needless refusals | 28 connections at an origin that was frozen for 82 s waited 5 s and got 503, with a close. Demand was 79 to 190 a second, and the other origins had caps of 240 | Seawall's design. A request cannot leave its connection's origin |
 | `lossy` | 22 silent sites | A network's probes got no answer for 3.6 to 11.3 s. The site's links passed 3 to 10% of the flood then | The full links. The judge cannot tell that from a silent site |
 | `lossy` | 1 lifted rule enforced | One probe went missing in four rounds, while 44% of those that no rule covered did. It was answered before and after | The same |
 | `lossy` | 4 needless refusals | No byte of the TLS hello was acknowledged, and a reset came 20 s after the SYN-ACK. The paths delivered 1 to 27% | The links, and Seawall's [reset of a stalled handshake](../../docs/internals/connections.md#stalls) |
 | `lossy` | 1 handshake ignored | The hello was sent 10 times in 80 s, and drew nothing. By the probes, the chance that all were lost is 0.5% | Probably the links, since a run has thousands of handshakes. Its packets' fates were not recorded |
 | `lossy` | 5 resets with the gateway well | A request had waited 61 to 78 s, and made no progress for 20 s or more. The paths had delivered 1 to 27%. One had been clear for 10 s, but its client sent nothing again | Seawall's reset of a stalled connection, which comes in place of a hang |
-| `lossy` | 8 hangs | Large uploads were still advancing when their clients gave up at 80 s, with 22 to 139 kB unsent. Five clients paced themselves at 156 to 2,977 bytes a second, four of them on a path that had cleared | The loss and the clients' own TCP. Seawall does not reset a slow sender, a [known limit](../../docs/internals/connections.md#limits) |
+| `lossy` | 8 hangs | Large uploads were still advancing when their clients gave up at 80 s, with 22 to 139 kB unsent. Five clients paced themselves at 156 to 2,977 bytes a second, four of them on a path that had cleared | The loss and the clients' own TCP. Seawall does not reset a slow sender, a [known limit](../decisions/flows/stalled-connections.md#limits-as-built) |
 | `lossy` | 10 reports of too few survivors | 80 to 94.7% survived. Three reports are of one event. 14 connections were lost: those 5 and 8, and one that was never heard | As above |
 
 The judge excused these:
@@ -350,7 +350,7 @@ used show nothing either way. The findings below do not depend on that.
 
 | Finding | Evidence |
 | --- | --- |
-| **Over the cap.** A frozen application woke to its gateways' old requests and their new ones, after they had restarted or timed out | 231, 239 and 239 receipts in a second, with a cap of 120. With [knocks](../../docs/internals/cap.md#an-application-that-stops-reading), 120 |
+| **Over the cap.** A frozen application woke to its gateways' old requests and their new ones, after they had restarted or timed out | 231, 239 and 239 receipts in a second, with a cap of 120. With [knocks](../../docs/internals/admission.md#permits), 120 |
 | With one voter down, two attempts with one key that raced both waited 2 s, and neither ran | 3 needless `ledger_unavailable` in `rush.txt`, 1 in `chaos.py 32` |
 | Connections at a frozen origin were refused again and again, and not sent to the origins that had room | 150 repeated 503s, on one connection for 75 s |
 | Behind links that delivered a few percent, connections were nudged and still timed out with no reset | 6 and 4 in two runs of `lossy.txt` |
@@ -504,7 +504,7 @@ The schedules found no violation on that commit. Single `curl` requests to an ap
 Two more things were seen, which break none of the five promises:
 
 - On 6112c99, in a run that killed gateways, 10 of the 15 keys left at `key_outcome_lost` had never reached an application.
-  [ledger.md](../../docs/internals/ledger.md#limits) allows that, and each needs an operator.
+  [The ledger](../decisions/ledger/ledger-claims.md#limits-as-built) allows that, and each needs an operator.
 - On 44a8a91, the slowest of 5,540 `ledger_unavailable` answers took 5.1 s from the client's sending, where ledger.md says 4 s.
   That includes the path and any upload, which the record cannot separate.
 

@@ -32,7 +32,7 @@ groups:
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "Requests are refused below the cap, because the applications are slow to confirm them. Set `application_http2`, `expect_continue` or `count_on_ack`; see docs/internals/cap.md."
+          summary: "Requests are refused below the cap, because the applications are slow to confirm them. Set `application_http2`, `expect_continue` or `count_on_ack`; see docs/operating/capacity.md."
       - alert: SeawallRequestsFailing
         expr: >-
           sum by (service) (rate(seawall_service_requests_total{outcome="failed"}[1m]))

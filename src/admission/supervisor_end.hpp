@@ -1,6 +1,6 @@
 // Decides who is served: it keeps an origin under its cap, and shares all that is scarce fairly by source.
-// docs/internals/cap.md has the design. This is the shell that gives the Supervisor its clock, datagrams and
-// shards. It adds the status section "cap" and its metrics.
+// docs/internals/admission.md has the design. This is the shell that gives the Supervisor its clock,
+// datagrams and shards. It adds the status section "cap" and its metrics.
 #pragma once
 
 #include "admission/cap/custody.hpp"

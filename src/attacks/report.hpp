@@ -1,4 +1,4 @@
-// What is kept of an attack. Its JSON is both the API's and the store's; docs/operating/attacks.md lists the
+// What is kept of an attack. Its JSON is both the API's and the store's; docs/reference/api.md lists the
 // fields.
 #pragma once
 

@@ -153,7 +153,7 @@ Table describe_slow_confirmations(const Json& mesh) {
           {"Set `application_http2 = true` for the service if its server speaks HTTP/2, or `expect_continue "
            "= true` "
            "if it bears that, or else `count_on_ack = true`."},
-          {"docs/internals/cap.md says what each gives up."}};
+          {"docs/operating/capacity.md says what each gives up."}};
 }
 
 std::string condition_of(const Json& mesh, size_t unready) {

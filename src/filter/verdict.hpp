@@ -58,7 +58,7 @@ constexpr bool is_waivable(Verdict verdict) {
   return verdict >= Verdict::rule_drop && verdict <= Verdict::host_limit;
 }
 
-/// As in metrics, captures and docs/internals/filter.md.
+/// As in metrics, captures and docs/reference/metrics.md.
 const char* name_of(Verdict verdict);
 
 }  // namespace seawall::filter

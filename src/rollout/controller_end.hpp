@@ -1,4 +1,4 @@
-// The rule log at a controller, with the operator's API. docs/operating/rules.md describes the calls.
+// The rule log at a controller, with the operator's API. docs/reference/api.md describes the calls.
 #pragma once
 
 #include <memory>

@@ -97,7 +97,7 @@ add_a_service_and_a_site() {
 start_prometheus() {
   # The manual's mesh has three controllers, and this one has one.
   sed -n '/^rule_files:/,/target_label: __address__/{/[*]nodes/d; /scrape_interval/d; s/rom, vie\]/par]/; p}' \
-    "$manual" >"$(home_of lon)/profiles/prometheus.yml"
+    "$manual/monitoring.md" >"$(home_of lon)/profiles/prometheus.yml"
   echo 'global: { scrape_interval: 1s }' >>"$(home_of lon)/profiles/prometheus.yml"
   on lon systemd-run --working-directory=/srv/home prometheus --config.file=profiles/prometheus.yml \
     --web.listen-address=127.0.0.1:9090

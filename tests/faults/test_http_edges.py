@@ -1,4 +1,4 @@
-"""Requests and answers at the edges of what docs/internals/gateway.md and docs/integrating/http-changes.md promise."""
+"""Requests and answers at the edges of what docs/reference/limits.md and docs/integrating/http-changes.md promise."""
 import contextlib
 import gzip
 import ssl

@@ -43,7 +43,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: ams-1 }
             exp_annotations:
-              summary: Requests are refused below the cap, because the applications are slow to confirm them. Set `application_http2`, `expect_continue` or `count_on_ack`; see docs/internals/cap.md.
+              summary: Requests are refused below the cap, because the applications are slow to confirm them. Set `application_http2`, `expect_continue` or `count_on_ack`; see docs/operating/capacity.md.
 
   - name: One controller's broken path is not a dead node, and no controller at all is an alarm
     interval: 1m

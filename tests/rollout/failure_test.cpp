@@ -1,4 +1,4 @@
-// One test for each row of the failure table in docs/operating/rules.md, and then all of them mixed at
+// One test for each row of the failure table in docs/internals/rules.md, and then all of them mixed at
 // random.
 #include "tests/rollout/simulation.hpp"
 

@@ -8,7 +8,7 @@
 
 **Fix.** Each orphan keeps at most four. Only the requests of the last 0.25 to 0.5 s leave none, so at an even rate that covers a process that froze 0.7 s or more before the death.
 
-**Cost.** A burst that reached a frozen process in the last half second is less often covered. docs/internals/cap.md already names that half second as a limit.
+**Cost.** A burst that reached a frozen process in the last half second is less often covered. That half second was already [a known limit](../../decisions/admission/cap-shares-and-door.md#limits-as-built).
 
 **Why not one.** After the crash the next run sees one orphan, 40 permits and a server that answers probes. Either the orphan is a long-poll, and the 39 were answered. Or its process froze, and the younger requests
 that it got lie unread behind resets. To leave an orphan for every request would tell these apart. But the kernel would then go on sending requests that had not arrived, after their keys were called lost, and a payment could run twice.

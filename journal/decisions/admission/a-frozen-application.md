@@ -28,5 +28,5 @@ that its previous run had left in the application's sockets.
 
 The exact rule after a restart is to send nothing until *every* application has answered. One hung host would then stop a whole
 gateway, which is worse than the burst that it prevents. So only the silent application is barred, and
-[the manual](../../../docs/internals/cap.md#limits) states what is left. The knock is now called a probe. For a while it [spoke for every request](knowing-that-a-request-was-read.md); now only for
+[the list of limits](cap-shares-and-door.md#limits-as-built) states what is left. The knock is now called a probe. For a while it [spoke for every request](knowing-that-a-request-was-read.md); now only for
 [those whose connections are gone](proof-that-a-request-was-read.md).

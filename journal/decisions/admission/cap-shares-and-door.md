@@ -260,3 +260,33 @@ We also let suspects that had waited 2 s join the surplus lane while the mesh ha
 work, and established clients were 97.5% on time, so suspects now only wait longer. Blaming that lane was mostly wrong: without it the figures were
 8.2% and 98.6%, and from before any of this, 7.4% and 99.2%, one run each. On that seed a few of the 200 bots are never banned (196 were, in the first of these runs), and they go
 on opening connections. [Their lost packets passed for pauses](telling-bots-from-merchants.md#lost-packets-passed-for-pauses).
+
+## Limits as built
+
+- The cap counts requests as the server at the application's address reads their heads. What that server queues, it may hand on in a bunch.
+- A passthrough connection counts when it is opened. A server that was frozen may accept many at once.
+- A probe reaches only one of a server's processes. If another is frozen while a request's connection is lost, that request can be read on top of a full cap. That takes
+  a partition of a minute, the death of a shard or gateway within 0.5 s of the request, or a restart with another address.
+- After a power cut, the next run does not know of the requests of the last 0.25 s. If its disk was also full, hung or replaced, it learns of earlier ones only once it reaches a node
+  that has its copy. That copy is lost if all those nodes have restarted meanwhile, or if `ledger.key` was replaced.
+- If a hypervisor pauses a gateway and stops its wall clock too, the gateway wakes believing in its lease and loans. It learns better from the first node that answers a renewal, normally within 0.1 s,
+  and they lapse within 2 s in any case. Until then it can send beside the siblings that have its permits. Resume virtual machines with their clocks set, as live migration does.
+- The two sides of a partition must not be given files that each lack the other's nodes, since they then act as two meshes.
+- Only nodes that have heard a gateway since they started can let its share be inherited. So inheritance ends if the heir crashes, if a third of the nodes restart, or if the nodes or the cap in `mesh.toml` change.
+  Delete a gateway that will be away for long.
+- Requests that a server had not confirmed when it lost power keep their permits until it is back or removed.
+- Without a 100, a handler that never ends or closes keeps its permit until the application restarts, and a long-poll keeps its permit while it lasts.
+- A slow application that does not say 100 can fall short of 1/(1+T). With several services, one route reaches it only up to T = 0.78 s, and gets seven eighths of it at 1 s.
+- An upload over 256 KiB keeps its permit until its answer begins, so slow ones from several sources can leave others only three quarters of the cap.
+- Under lasting excess some newcomers get 503 and not a reset at the SYN: one for every 18 that are reset in `tests/admission`'s model at 1:1000, one for
+  30 at 1:200, and one for three with five origins of three gateways at caps of 72.
+- A gateway whose `max_connections` is taken up by large pools resets their further connections after the handshake, and not at the SYN, however little of the cap is in use.
+- A burst that is over the caps for a second is partly refused, since no request may wait for long.
+- With several services, a burst of over half a gateway's share for one of them, all at one instant and on many routes, is taken for a frozen application's. The rest of it detours or is refused.
+- A gateway cannot count the time that a request or its refusal spends at a site or on the way. On machines that are out of CPU, refusals can take over 2 s.
+- The services share one cap and one door. A flood that fills the cap turns away new connections to all of them, so give each service that must not do that a `max_rps`.
+- Sites refuse a share of all SYNs but those of partners and regulars. A heavy source's handshakes are reset by the gateway, until a ban or a limit stops them at the sites.
+- Routes and sources are counted by a secret hash with 4,096 values. Two that have the same value share one limit.
+- Each 10 ms of round trip to the application costs 1% of its cap.
+- Some bots cannot be told from clients. A busy newcomer gives way to them unless it is in `partners`.
+- A gateway that is short of CPU refuses below 90% of the cap, and under excess demand may use less than 95% of it. Size the gateways for `cap_rps`.

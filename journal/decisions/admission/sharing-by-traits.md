@@ -9,7 +9,7 @@ Histories were also kept by each gateway alone, and counted retries. When a gate
 ## The design
 
 Demand is the usual mix plus an excess. The best order is by the odds that a request belongs to the excess, and those odds became one more input to the
-[one weight](one-order-of-sources.md). No queue, state or threshold says "attack". [The manual](../../../docs/operating/request-floods.md) has the rest.
+[one weight](one-order-of-sources.md). No queue, state or threshold says "attack". [The manual](../../../docs/internals/admission.md#traits) has the rest.
 
 Figures are from `tests/admission/flood_test.cpp`, on one seed: three origins of two gateways, customers at 83% of the caps, and mostly 2.5 times the caps from bots.
 They are the shares answered within 1 s. Of the 17 floods, 15 differ from customers in some way.
@@ -87,3 +87,17 @@ So the 99.8% above was a good draw: against bots that copy the whole mix, mercha
 ## What it replaced
 
 The separate history of handshakes is gone, as are the arrays by resource, and the sixfold price of eager requests within a history. That price made a steady pool heavy as soon as answers slowed.
+
+## Limits as built
+
+- Bots that copy shoppers exactly, from the same networks, and use each address only once or twice, cannot be told from new shoppers. Both get the same share of the room that known clients leave.
+- The same goes for the shoppers among bots that copy the whole mix. At 2.5 times the caps and a third of them in use, those fit. With 83% in use, about a quarter of shoppers get in.
+- New customers who share every trait with the bots, such as one merchant's shoppers with one browser, give way with them.
+- Bots that behave like customers for many minutes, while there is room, earn what they used.
+- A new customer who asks many times during a flood looks like a bot that reuses its address. Only its other traits speak for it.
+- The baseline needs 16 s of traffic with room, and is kept only in memory. If all gateways restart together during a flood, only sources' histories are left until it ends.
+- A gateway must finish a handshake and read a request to judge it. If bots from fresh addresses leave it short of CPU, new shoppers are turned away with them. If they fill the flow tables, regulars are too.
+- Sites never limit quiet addresses, nor pools whose requests the application accepts. A bot can avoid its limit by also sending a few ordinary requests.
+- A new merchant that opens a connection for each request, and is mostly refused, is limited like a bot. So is a shopper who first comes to a bot's address once it is limited. Their SYNs are dropped, not reset.
+- A limit comes before your own broader rules for that address's SYNs. A plain `drop` still stops the rest of the handshake.
+- A gateway's main process spends about 1 µs on each request from a new address, refused or not.

@@ -3,7 +3,7 @@
 ## The problem
 
 The lab scales packets down a thousandfold, and the filter's tables not at all, so no scenario could fill one. I listed every constant on the packet's path
-(docs/internals/budgets.md), and gave the native filter 67 million frames a second of virtual time with clean clients among them. The clock moves in steps of 4 ms, as in XDP,
+([below](#every-budget)), and gave the native filter 67 million frames a second of virtual time with clean clients among them. The clock moves in steps of 4 ms, as in XDP,
 and all cores write the same tables. The benchmark was written first, and run on the filter as it stood.
 
 | Flood | Counted | Before | After | By which change |
@@ -80,3 +80,59 @@ On time, in pairs on one 8-core machine each. The lab fills none of these tables
 | `forged-clients`, seed 3, in eight and nine runs on four machines | 96.6 to 99.4, mean 98.6 | 96.3 to 99.4, mean 97.9 |
 
 The last difference is two or three requests a run, and 1.7 standard errors. I found no cause for it. The lab's wire was short of CPU in all those runs, and eight were marked invalid.
+
+## Every budget
+
+Every table and rate of fixed size between a site's uplink and a gateway's connection, against the full load: 900 million packets a
+second over 60 sites, 67 million at the largest, 4 million flows on six gateways, and 13,000 new connections a second. The lab runs at 1:1000
+and fills none of them.
+
+### In the filter
+
+`build/bin/bench-filter budgets` gives 67 million frames a second of virtual time to the natively compiled filter, with its default limits. All 13,000 connections
+a second arrive among them. Clients repeat a SYN after 1 s and 3 s. Nothing is sent.
+
+| Budget | Size | The flood | Result | When it is full |
+| --- | --- | --- | --- | --- |
+| SYN meters | 262,144 | SYNs from everywhere, at a machine that has a quarter of the limit | All clients answered at once | Four senders at their limit share a set, and a fifth is limited with them |
+| | | SYNs from 12,000 networks | 99.95% of other clients answered at once; 2,000 answers a second to each of those networks | |
+| Answers to one /24 | 2,000 a second, and 16,000 refunds | None, and every client is in one /24 | All answered at once | Clients repeat their SYN |
+| Notes of deferred SYNs | 2 s of `capacity_mpps`, up to 134 million | SYNs in the names of the clients' 12 networks | 98.6% answered after 1 s, and 99.3% after 3 s | A SYN's chance of being noted falls in proportion |
+| Meters of flows, addresses and handshakes | 262,144, which no forged packet reaches | Packets on 20,000 bots' connections, with the limit halved ten times | Other clients lose 0.4% of their first segments, all to the next row | As for SYN meters |
+| Recent handshakes | 16,384 | Guesses at a cookie, with the daemon 10 ms behind | 0.3% of first segments lost | The second segment of a hello is sent again |
+| The cookie's MAC | 21 bits | The same | 30 forged handshakes a second | See below |
+| Strangers at the host | 200,000 packets a second | SYNs from everywhere at port 22 | 200,000 a second reach the kernel | Only trusted sources get in |
+| Flows | 4.8 million, and as many of gone gateways | | See [the figures](../../measurements/figures-by-part.md#connections) | Closed flows give way, and then SYNs are refused |
+
+### Forged handshakes
+
+The whole flood guesses 430 cookies a second. `build/bin/bench-forgeries` aims them all at one site and one gateway shard, on virtual time,
+until their number stops growing. A real client connects every 5 s, and was served each time.
+
+| The forged segment | Connections at the gateway, of 1 million | Entries in a site's flow table, of 4.5 million | Packets sent for each | Cores |
+| --- | --- | --- | --- | --- |
+| Bears no data | 2,600, waiting silently | 1,800, at that site | 38 | 0.01 |
+| Bears data | 32,250, each for 75 s | 142,000, at every site | 13 | 0.01 |
+
+That leaves out the proxy and admission. If the data is a TLS hello, each also costs a handshake, or 0.11 cores in all, and the certificate is sent to
+the forged address. A guess that hits the address and port of a living connection is dropped once that connection answers a probe. It ends the connection only
+if it is repeated and nothing comes from the client for 0.5 s.
+
+### Elsewhere
+
+These are calculated from their sizes, and were not filled in a test unless the row says so.
+
+| Budget | Size | Needed | When it is full |
+| --- | --- | --- | --- |
+| A queue from the filter to a forwarding thread | 8 MiB | 5,000 full packets, or 60,000 bare ACKs | `daemon_busy`, and heavy senders are held back |
+| Handshakes of one address | 1,000 connections a second | 50, if one NAT of 256 addresses had every client | The segment is sent again |
+| Provisional entries at a site | 1 million in 22 s | 286,000, if one site took every connection | The flow waits for its gateway to publish it |
+| Return paths, for clients behind a route server | The last 200,000 to 400,000 of each thread | 300,000 over all threads at the largest site | The reply takes the link's usual way |
+| A tunnel's replay window | 8,192 packets for each pair of lanes | Over 8 ms of reordering at 1 million packets a second | The late packet is lost |
+| A gateway's queued directory snapshots | 64 MiB | About 11 MB for each starting site | Sites take turns |
+| Probes for a dead gateway's idle clients | 2,000 a second at each site | 5.6 s for a round of 670,000 at 60 sites, but 56 s at 6 | Rounds take longer. Active clients are reset at once |
+| Probes for a dead shard's clients | 10,000 a second | 10 s for a round of 100,000 | The same |
+| Silent handshakes | A quarter of `max_connections` | 2,600 forged ones, measured above | The client's first data brings its cookie again |
+| Spent cookies | 3 million under one key | 2.5 million, with every forgery | The key turns after 100 s |
+| First packets that wait for their flow to be published | 16,384 for each shard | A few milliseconds' worth, unless the supervisor is paused | TCP sends them again |
+| Stall probes and nudges | 10 a second for each connection, and fewer while sites are congested | Measured in [the figures](../../measurements/figures-by-part.md#connections) | Known stalls come first |

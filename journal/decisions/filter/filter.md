@@ -1,7 +1,7 @@
 # The filter
 
 The problem: one C++ source that drops a 900 Mpps flood in XDP, holds 4 million flows and a million rules, switches
-rule versions whole 20 times a second, and fits 60 times on one machine. docs/internals/filter.md has today's figures. Numbers
+rule versions whole 20 times a second, and fits 60 times on one machine. [A later page](../../measurements/figures-by-part.md#the-filter) has the final figures. Numbers
 here are from a 32-core virtual machine under a load of 20 to 100 unless they say otherwise, so trust only large
 differences.
 

@@ -120,3 +120,24 @@ went to a dead site, which the promise excuses.
 ## A wrong guess
 
 In the history, probes seemed to come in pairs with gaps of seconds, which looked like a starved budget. The recorder keeps a bare ACK that arrives only if the packet before it was lost.
+
+## Who gets what
+
+| Connection | Gets |
+| --- | --- |
+| Its link is *full*: over 20% of a shard's recent exchanges there needed a repeat, counting each client's silence once, or the site's backhaul loses over 20% | A nudge every 300 ms |
+| Its probe has had no answer for 0.5 s | The same, for two minutes at most |
+| Its link shows as many repeats, but they may all be one client's | A probe every 2 s |
+| Its site has become unreachable or restarted | A probe. If the site is gone, the fast path sends all that is unacknowledged again by another. For 60 s the connection is neither closed as idle nor made to give way |
+| Its gateway has woken from a pause of over 2 s | A probe, which also finds those that sites reset meanwhile |
+| Any, for a minute after one of those events or a full link | A probe every 10 s, since routes may take it to a full link unseen; every 30 s while it is being nudged |
+| It has a gap in its client's bytes | Eight nudges, and then one every 200 ms. While no way in is troubled, they begin after 4 s. One without timestamps also gets them just before an ACK, since it would keep its doubled timer |
+| The gateway has retransmitted on it | A probe, unless its link is full, and then one about every second for two minutes. Once the client is heard without acknowledging, or with 4 KB outstanding, one every 200 ms, and the gateway nudges its own kernel |
+
+While no link is full and no site has failed in the last minute, a client gets its first nudge only after 4 s of silence. Every second unanswered probe
+leaves by a transit, in case the flow's link no longer leads to its client.
+
+The nudges of the first two rows leave through all sites alike. Each shard watches its own connections, with a budget of 10 packets a second for each,
+times its idle share, and sends none while it is over 0.1 s behind with its packets. Known stalls come first, and the deadline holds without any budget.
+Past 5,000 a second, or a quarter of a packet for each connection if that is more, a shard's rate is congestion controlled. It rises by a third each second while it is all used,
+and falls while over a tenth of the sites are short of CPU or have a queue of 50 ms on their backhaul.

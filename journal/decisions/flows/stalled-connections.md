@@ -66,3 +66,20 @@ sealed anew and names the first.
 
 With 50% loss at all of six sites, on time went from 23% to 99.4%. If the loss comes from an overloaded gateway, copies
 add to it, hence their budget. That case was not measured.
+
+## Limits as built
+
+- TCP only, with at most 32 gateways. `seawall init` gives each a lasting slot in the cookie, and tells sites in `slots.txt`.
+- Nudges were tried on Linux clients only. A stack without RFC 6069 keeps its own backoff. A client that has set
+  `IP_RECVERR` on its socket, or reads `SO_ERROR` before the next ACK, sees a nudge as an error, also on an idle connection behind a full link. So before its first byte a client gets one only together with a probe, which clears `SO_ERROR`.
+- A client times out without a reset if it is never heard, gives up within 60 s of its last progress, or gives up before the application answers or its gateway counts as dead. Behind a link that
+  loses most packets the first is common for new connections: a client cannot be probed until a packet with its cookie has arrived.
+  promises.md says how the lab counts them.
+- The deadline ends some connections that would have recovered: one whose own network goes silent for over 60 s while bytes are known to be missing, and,
+  without SACK, a download whose retransmission queues for that long.
+- Where routes move among links that stay full, as with steering off, over 5% of an event's connections can be lost.
+- A connection is reset if it moves to a site whose `mesh.toml` lacks its gateway. That takes a gateway that was the only one with room, or such a site as the last resort.
+- While sites are congested, a large shard sends too few nudges to save all the clients behind a link that loses most packets.
+- The client of a lost flow gets no reset while it only waits for an answer, while a flood of forged data hides its segments, or while a gateway is down and no quorum says so.
+- While the flow tables are crowded, a client that misses the last reset of a closed connection gets no other.
+- Data in a SYN (TCP Fast Open) is not taken, and ECN is not offered.

@@ -50,7 +50,7 @@ The tables below hold what still stands. A verdict of "kept" means kept under th
 
 | Change | Where | Given? |
 | --- | --- | --- |
-| The origin's address as `169083159`, `0x0a140117`, `[10, 20, 1, 23]` or `order-10-20-1-23` must pass *unmasked* | tests/proxy/hider_test.cpp; docs/internals/gateway.md | No, as written: promise 4 says "in binary or as text". It pulls against "an answer that names no such address is unchanged" |
+| The origin's address as `169083159`, `0x0a140117`, `[10, 20, 1, 23]` or `order-10-20-1-23` must pass *unmasked* | tests/proxy/hider_test.cpp; docs/integrating/hiding.md | No, as written: promise 4 says "in binary or as text". It pulls against "an answer that names no such address is unchanged" |
 | The SDK script retries `key_running` without bound | tests/sdks/pay.mjs | No promise of the five is touched, but the promise about unmodified SDKs and dead origins is not what it shows |
 | The upload limit is tested without detours | tests/gateway/admission_test.cpp | Harmless |
 | The lab's application says `100 Continue` by default, and "cap left unused" is declared expected without it | lab/scenario/scenario.hpp; lab/traffic/application.cpp; docs/concepts/promises.md; tests/independent/README.md | No. The text holds for any application with answers up to 2 s. The judge still reports it, but default runs no longer meet it. Superseded: [they do again](../../measurements/checks-on-defaults.md) |
@@ -79,7 +79,7 @@ A model tester who wrote none of these changes compared each with what it replac
 | Power cuts keep unsynced writes | docs/lab/README.md | Not stated either way, so "nothing lost" is not shown for a real cut |
 | BGP is never lost on a full link | docs/lab/README.md | **Yes** |
 | The way out never fills | docs/lab/README.md | Not stated |
-| Only direct neighbours damp | docs/internals/steering.md; docs/lab/scenarios.md | The default is 0, but the format first laid down has a key that the lab cannot play |
+| Only direct neighbours damp | docs/lab/scenarios.md | The default is 0, but the format first laid down has a key that the lab cannot play |
 | The only stranger's packet to a gateway is a datagram of made-up bytes, so a replayed handshake passes | lab/traffic/knocker.cpp | No: "answers nothing that is not authentic" |
 
 ## The independent judge (tests/independent/README.md)

@@ -208,3 +208,17 @@ wasted. That is open. At 40,000 offered, in one run each, the new code used less
 
 One voter at 30,000 keys a second of virtual time, with 18 million stored, levelled off at 11 to 14 µs a key on its thread and 12 to 16 µs in flushes and compaction. An hour's
 108 million keys have not been tried.
+
+## Limits as built
+
+- Voters change only while the controllers have a quorum. A gateway that restarts without one waits, as it does for the rules.
+- If two of a range's three voters stop within about two seconds of each other, the range refuses keys until one is back, or until both are if their machines have rebooted.
+- A new mesh takes keyed requests once all its voters have been up together. One that has lost every disk needs a forced founding, and then refuses them for one retention.
+- A gateway that stops waits up to a minute for a voter to store its last answers.
+- A gateway or shard that dies takes its requests in flight with it, and their outcomes are lost. Its successor frees the keys that
+  it had not sent, which take 0.4 to 6 MB a shard in the runtime directory, depending on the cap. That must be a tmpfs, as `/run` is. After a power cut
+  they too stay until resolved or expired.
+- A lone gateway's snapshot goes unnoticed if the controllers and sites that knew of later keys are restored or emptied too.
+- A shard has at most 65,536 claims before the voters, and fewer while they are slow. The rest wait for up to 1 s.
+- A busy shard gathers claims for 2 ms before it sends them, or in a mesh of more than 50 shards for 40 µs a shard, up to 20 ms.
+- One voter takes about 300,000 keys a second from 20 shards, but 120,000 from 500. More gateways at an origin divide its keys.

@@ -52,3 +52,12 @@ Evictions were not taken as a sign of hoarding bots, since honest demand over th
 
 A report is one key, written at its start and end and every 5 s, so an attack adds little to the store's writes. The webhook is called only for what the store
 has, so an id is never announced and then lost. What has been announced is stored with the report, and a new leader sends the rest.
+
+## Limits as built
+
+- Bots that behave like clients, fit under the caps, or hold a connection after one request get no report. Idle connections have no top sources,
+  and count only once they end, which for a slow client can take 75 s.
+- Bots' requests count as clients' until the gateways have told them apart, which takes a few seconds of refusals, and longer for bots that pause. Those that are answered always do.
+  So the refused share can overstate the harm.
+- A merchant that is refused for a sudden rise looks like a bot if it is new, asks 20 times what it usually does, or opens a connection for each request. So do the shoppers of one merchant whose sale overfills the caps.
+- Without a leader, the first line and the graphs still work, but no report is written.

@@ -11,7 +11,7 @@ Only the last was built, so the others have no figures.
 | A drain whose quiet period does not restart | Each straggler shows that more requests would cross the close. It trades failed requests for time, and still ends every link. The drain is unchanged |
 | Old and new processes side by side, as at a site | Both would need the gateway's port, voter's disk and share. It would keep streams, and leave no gap |
 | Keep the run's id across the exec | The ledger and the cap take a run for one memory of claims and permits |
-| **Hold requests, park the connections, and exec** | Chosen. Nothing in flight crosses, so the ledger and the cap see an ordinary restart. [docs/internals/handover.md](../../../docs/internals/handover.md) |
+| **Hold requests, park the connections, and exec** | Chosen. Nothing in flight crosses, so the ledger and the cap see an ordinary restart. [docs/internals/gateway.md](../../../docs/internals/gateway.md) |
 
 ## When to let held requests go
 

@@ -65,3 +65,12 @@ A 5xx still ends its connection, since a server may close after a handler's cras
 The trial can provoke neither, so it is no evidence about them.
 
 **Tests.** tests/faults/test_unread_bodies.py, tests/proxy/body_trial_test.cpp, and `Pools.*` in tests/proxy/pool_test.cpp.
+
+## Limits as built
+
+Over HTTP/1.1, no connection is reused until the application has left one open for 0.2 s. Nor is one reused after a 5xx, an offer to upgrade,
+or a 204, 304 or answer to HEAD that does not state a length of 0.
+
+Even after a pass, no connection is reused after a body that is over 64 KiB, has trailers, comes with GET or HEAD, contains `HTTP/`, or
+draws no 100 under `expect_continue`. Nor is one reused if the `Server` is Python's `http.server`, or if a body without a 100 comes with DELETE or OPTIONS,
+or draws a 3xx or a 4xx other than 402 and 422.

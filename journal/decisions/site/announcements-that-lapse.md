@@ -22,7 +22,7 @@ The keeper holds two configs, announcing and silent, and a deadline on the monot
 to BIRD, so a renewal cannot race a withdrawal. Its report of a withdrawal names the deadline that lapsed, and the
 daemon ignores a report about any deadline but its latest.
 
-`build/bin/bench-announce` times it; docs/operating/bgp.md has the figures.
+`build/bin/bench-announce` times it; see [the figures](../../measurements/figures-by-part.md#bgp-and-sites).
 
 ## Handover
 

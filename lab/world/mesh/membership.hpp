@@ -1,4 +1,4 @@
-// Changes which gateways the mesh has, as docs/operating/operations.md tells an operator to: edit mesh.toml,
+// Changes which gateways the mesh has, as docs/operating/changes.md tells an operator to: edit mesh.toml,
 // run `seawall init` again, and reload every node, controllers first. Only the first machine edits.
 #pragma once
 

@@ -1,4 +1,4 @@
-// What a gateway's API says about traits. docs/operating/request-floods.md lists the fields.
+// What a gateway's API says about traits. docs/reference/api.md lists the fields.
 #pragma once
 
 #include "admission/fairness/trait_watch.hpp"

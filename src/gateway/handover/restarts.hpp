@@ -1,5 +1,5 @@
 // `seawall restart` and SIGUSR2: the gateway becomes the program that is now installed, and keeps its process
-// id and its clients' connections. docs/internals/handover.md has the steps.
+// id and its clients' connections. docs/internals/gateway.md has the steps.
 #pragma once
 
 #include <boost/asio/signal_set.hpp>

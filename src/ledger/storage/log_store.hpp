@@ -1,4 +1,4 @@
-// The voter's Store (docs/internals/ledger-store.md). Its life is cut into generations.
+// The voter's Store (docs/internals/ledger.md). Its life is cut into generations.
 //
 //   commit --> journal + memtable --generation ends--> records file + index file --> merged index files
 //                 |

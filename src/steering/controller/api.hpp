@@ -1,4 +1,4 @@
-// The operator's calls under /v1/steering. docs/internals/steering.md lists them.
+// The operator's calls under /v1/steering. docs/reference/openapi.yaml lists them.
 #pragma once
 
 #include "steering/controller/leader.hpp"

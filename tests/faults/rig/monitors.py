@@ -40,7 +40,7 @@ class Dashboard:
 
 
 class Prometheus:
-    """Set up as docs/operating/operations.md says. It has scraped every node."""
+    """Set up as docs/operating/monitoring.md says. It has scraped every node."""
 
     def __init__(self, mesh):
         groups = [{"targets": mesh.nodes(), "labels": {"via": f"{mesh.address[name]}:7443"}} for name in mesh.controllers]
