@@ -26,4 +26,8 @@ class Shop(BaseHTTPRequestHandler):
         self.wfile.write(body)
 
 
-ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), Shop).serve_forever()
+class Server(ThreadingHTTPServer):
+    request_queue_size = 1024  # With the default of 5, a burst of connections stalls for many seconds.
+
+
+Server(("127.0.0.1", int(sys.argv[1])), Shop).serve_forever()
