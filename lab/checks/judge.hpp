@@ -1,4 +1,4 @@
-// Judges a run from its history alone. docs/concepts/promises.md says what each check means.
+// Judges a run from its history alone. docs/lab/checks.md says what each check means.
 //
 //   each machine's history ──deal──▶ parts ──summarise──▶ summaries ──merge──▶ report
 //

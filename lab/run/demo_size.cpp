@@ -7,7 +7,7 @@
 namespace seawall::lab::run {
 namespace {
 
-/// What the mission was measured to need, with room to spare. docs/lab/README.md has the figures.
+/// What the mission was measured to need, with room to spare.
 struct Class {
   int cores;
   double memory_gb;
