@@ -31,9 +31,10 @@ struct Request {
   bool is_in_flood = false;  ///< The Shard sets it: far more is asked than its service's own limits allow.
   bool first = false;        ///< On its connection.
   bool eager = false;        ///< Its client sent it the moment that it had the last answer.
-  bool follows_refusal = false;  ///< That answer was a refusal.
-  bool exempt = false;           ///< The operator vouches for the source, so it always has weight 0.
-  bool is_multiplexed = false;   ///< Its connection may carry other requests meanwhile.
+  bool follows_refusal = false;   ///< That answer was a refusal.
+  bool exempt = false;            ///< The operator vouches for the source, so it always has weight 0.
+  bool is_multiplexed = false;    ///< Its connection may carry other requests meanwhile.
+  std::uint8_t peak_streams = 1;  ///< The most that it has carried at once.
   bool may_detour = false;
   bool found_no_application = false;  ///< It had a permit, but no connection could be made.
   std::optional<NodeId> refused_by;   ///< The host of its first detour.
@@ -45,6 +46,7 @@ struct Request {
   Standing standing{};
   bool is_from_bot = false;       ///< By its source's behaviour or by its traits. Only reports go by it.
   bool loses_connection = false;  ///< After its answer.
+  Instant probed_until{};         ///< As in SourceEntry.
 
   /// Whether it counts towards its source's and its traits' use. A guest has counted at its home.
   [[nodiscard]] bool is_weighed() const { return !guest && !exempt; }
@@ -72,6 +74,7 @@ struct Decision {
   Instant deadline{};
   Standing standing{};       ///< Its source's, when it was screened.
   bool is_from_bot = false;  ///< As in Request.
+  Instant not_before{};      ///< A refusal by Shard::screen() is delayed until then.
 
   [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }
 };

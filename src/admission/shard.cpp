@@ -173,6 +173,7 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
   decision.screened = now;
   decision.standing = request.standing;
   decision.deadline = now + kLongWait - request.spent;
+  decision.not_before = std::min(request.probed_until, decision.deadline);
   return decision;
 }
 

@@ -115,6 +115,23 @@ TEST_F(Table, AFlooderComesLastUntilItHeedsItsRefusals) {
   EXPECT_LT(weight(), kFlooder);
 }
 
+TEST_F(Table, ASourceThatOpensMoreWhileItsRefusalsAreDelayedIsNoFlooder) {
+  const Usage refused = requests(10, 10, 10);
+  Usage streams = refused;
+  streams.streams = 100;
+  for (const auto& [source, usage, pool] :
+       {std::tuple{SourceId{2}, refused, 100}, {SourceId{3}, streams, 1}}) {
+    for (int tick = 0; sources.judge(source, {}, now).probed_until < now; ++tick)
+      ASSERT_TRUE(tick < 100 && !behave(source, refused, 100ms, 1, true));
+    EXPECT_FALSE(behave(source, usage, 1s, pool, true));
+    EXPECT_FALSE(behave(source, refused, 10min, 1, true));
+    EXPECT_LT(weight(source), kFlooder);
+
+    behave(source, {}, 30min);
+    EXPECT_TRUE(behave(source, refused, 5s, 1, true));
+  }
+}
+
 TEST_F(Table, OnlyARateThatNoPoolReachesEarnsABan) {
   // A merchant's pool that takes its latest free connection first, and one that is a tenth of the size.
   EXPECT_FALSE(behave({2}, requests(1400, 1400, 1400), 10min, 5600));

@@ -7,7 +7,7 @@ import pytest
 from rig.mesh import Mesh, Service
 from rig.network import SERVICE
 from rig.open_bug import excused_if
-from rig.shell import background, paced, sh
+from rig.shell import background, paced, sh, spawn, until
 
 # Its payments fall due at random, whatever the answers are, and none is tried again.
 MERCHANT = """
@@ -23,6 +23,21 @@ function pay() {
 }
 for (let n = 0; n < count; n++) setTimeout(pay, Math.random() * dueSeconds * 1000);
 setTimeout(finish, seconds * 1000);
+"""
+POOL = """
+const https = require('https'), agent = new https.Agent({keepAlive: true});
+let refusals = 0;
+setInterval(() => https.request(process.argv[2], {agent, method: 'POST'}, response => refusals += response.resume().statusCode == 503)
+    .on('error', () => {}).end('amount=500'), 15);
+setTimeout(() => process.exit(console.log(refusals)), 30000);
+"""
+BOT = """
+let session;
+function ask() {
+  if (!session || session.closed || session.destroyed) session = require('http2').connect(process.argv[2]).on('error', () => {});
+  session.request({':method': 'POST', ':path': '/pay'}).on('error', () => {}).on('close', ask).resume().end('amount=500');
+}
+for (let n = 0; n < process.argv[3]; n++) ask();
 """
 
 
@@ -46,12 +61,35 @@ def test_excess_streams_are_answered_or_refused_in_time():
         assert longest < 4  # twice the promise, for a busy machine
 
 
-@pytest.mark.slow
-@pytest.mark.open_bug("a connection with four open streams counts as never pausing, and as a pool of one")
-def test_a_merchant_whose_streams_find_the_mesh_full_is_not_banned():
+def start_full(seconds=32):
     mesh = start(cap=20)
-    background(paced, 22, 32, lambda _: mesh.ask(timeout=3))
+    background(paced, 22, seconds, lambda _: mesh.ask(timeout=3))
+    return mesh
+
+
+def bans(mesh):
+    return [line for line in mesh.log("a1").splitlines() if "banning" in line]
+
+
+@pytest.mark.slow
+def test_a_merchant_whose_streams_find_the_mesh_full_is_not_banned():
+    mesh = start_full()
     pay(2500, 30, 30)
-    bans = [line for line in mesh.log("a1").splitlines() if "banning" in line]
-    with excused_if(all("banning 198.51.100.7 " in line for line in bans)):
-        assert not bans
+    assert not bans(mesh)
+
+
+@pytest.mark.slow
+def test_a_merchant_whose_pool_finds_the_mesh_full_is_not_banned():
+    mesh = start_full()
+    Path("pool.js").write_text(POOL)
+    refusals = int(sh(f"NODE_EXTRA_CA_CERTS=tls.pem node pool.js https://{SERVICE}/pay", "client"))
+    assert refusals > 100 and not bans(mesh)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("streams", [1, 4])
+def test_a_bot_that_answers_each_refusal_with_a_stream_is_banned(streams):
+    mesh = start_full(120)
+    Path("bot.js").write_text(BOT)
+    spawn("bot", f"env NODE_EXTRA_CA_CERTS=tls.pem node bot.js https://{SERVICE} {streams}", "client")
+    assert until(lambda: any("banning 198.51.100.7 " in line for line in bans(mesh)), 120)

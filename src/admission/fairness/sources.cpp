@@ -24,8 +24,14 @@ constexpr float kIgnoredShare = 0.8;
 constexpr std::uint32_t kSmallPool = 32;
 /// Even a quiet server may keep so many connections.
 constexpr std::uint32_t kAnyPool = 6;
-/// Ignored refusals a second on each connection. A pool that is sized for answers never gets near it.
+/// Ignored refusals a second on each connection or stream. A pool sized for answers never gets near it.
 constexpr float kBanRate = 20;
+/// Instant refusals let one connection carry all of a merchant's requests, as if each were a retry. So before
+/// a ban they are delayed for this long. A merchant then opens more connections or streams, and a loop waits.
+constexpr Duration kProbe = 1s;
+/// For the shards to report what it opened.
+constexpr Duration kProbeReport = 500ms;
+constexpr Duration kProbeExpiry = 10s;
 
 /// A source that asks so many times what it usually does is no longer explained by its history.
 constexpr double kBeyondAnyPast = 20;
@@ -154,7 +160,8 @@ Sources::Judgement Sources::judge(SourceId id, const Usage& unreported, Instant 
                    .standing = standing_of(entry),
                    .has_past = kBeyondAnyPast * expected > entry.recent.asked,
                    .is_pressing = entry.pressing_since != Instant() && now - entry.pressing_since > kSettling,
-                   .is_limited = entry.is_limited()};
+                   .is_limited = entry.is_limited(),
+                   .probed_until = entry.probed_until};
   judged.gave_way = judged.weight < kHeavy && judged.standing < Standing::occasional &&
                     entry.lately.refused - entry.lately.excused > std::max(entry.lately.served, 0.5F);
   if (judged.weight == 0) return judged;
@@ -227,11 +234,14 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
   entry.resets += usage.resets;
   entry.blocked += usage.blocked;
   watch_pressure(entry);
+  entry.concurrency =
+      std::max(std::min(entry.concurrency, entry.lately.asked), std::max(pool, 1U) * usage.streams);
+  const bool is_small = entry.concurrency <= kSmallPool;
   entry.eager += usage.eager;
   entry.repeats += usage.repeats;
   const float eagerness =
       entry.eagerness + (usage.eager - kIgnoredShare * usage.repeats) / (1 - kIgnoredShare);
-  entry.eagerness = pool <= kSmallPool ? std::clamp(eagerness, 0.0F, 4 * kManyIgnored) : 0;
+  entry.eagerness = is_small ? std::clamp(eagerness, 0.0F, 4 * kManyIgnored) : 0;
   if (usage.requests.refused + usage.ignored == 0) return Finding::none;
 
   // Only the last few dozen refusals count, so that a source that mends its ways is soon believed. They are
@@ -242,12 +252,15 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
   entry.ignored_recently += usage.ignored;
   const bool ignores = entry.ignored >= kManyIgnored &&
                        entry.ignored > kIgnoredShare * (entry.refused - usage.requests.refused);
-  const bool relentless = entry.ignored_recently > kBanRate * kRecentS * std::max(pool, 1U);
-  entry.floods = ignores && (pool <= kSmallPool || relentless);
+  const bool relentless = entry.ignored_recently > kBanRate * kRecentS * entry.concurrency;
+  entry.floods = ignores && (is_small || relentless);
   if (!entry.floods || now < entry.banned_until) return Finding::none;
   if (relentless && now >= entry.shared_until) {
-    entry.banned_until = now + kBan;
-    return Finding::ban;
+    if (now > entry.probed_until + kProbeExpiry) entry.probed_until = now + kProbe;
+    if (now > entry.probed_until + kProbeReport) {
+      entry.banned_until = now + kBan;
+      return Finding::ban;
+    }
   }
   if (usage.ignored == 0 || to_seconds(now - entry.told) < SourceEntry::kHistoryS / 4) return Finding::none;
   entry.told = now;

@@ -29,6 +29,7 @@ struct Usage {
   float repeats = 0;       ///< Requests on connections that had been used before.
   float eager = 0;         ///< Those of them that came the moment that the last had its answer.
   float ignored = 0;       ///< Refusals after which it asked again at once.
+  float streams = 1;       ///< The most that one of those connections has had open at once.
   float ledger_asked = 0;  ///< For long answers, in usual ones.
   float ledger_stored = 0;
 };
@@ -56,6 +57,7 @@ struct SourceEntry : HistoryEntry {
 
   Instant first_seen;  ///< Zero if its history was restored.
   Instant banned_until;
+  Instant probed_until;    ///< Meanwhile its refusals are delayed, to see whether it waits for them.
   Instant pressing_since;  ///< Since most of its tries, and far more than it usually makes, were refused.
   Instant shared_until;    ///< Meanwhile some were light, so others are behind this address too.
   Instant limited;         ///< When the sites were last told to.
@@ -77,7 +79,8 @@ struct SourceEntry : HistoryEntry {
   float refused = 0;
   float ignored = 0;
 
-  float eagerness = 0;  ///< It rises with eager requests and falls with others, and does not fade.
+  float eagerness = 0;    ///< It rises with eager requests and falls with others, and does not fade.
+  float concurrency = 0;  ///< The most connections or streams that it has had open, while it has kept asking.
   bool floods = false;
 
   void fade(float age_s, float fast, float past);
@@ -108,6 +111,7 @@ class Sources : public HistoryTable<SourceEntry> {
         false;  ///< It is quiet and has no history, and most of its requests have been refused as heavy.
     bool is_pressing = false;  ///< As in SourceEntry.
     bool is_limited = false;
+    Instant probed_until{};
   };
 
   using HistoryTable::HistoryTable;

@@ -42,8 +42,10 @@ Weight Weigher::weigh(Request& request, const Allowance& allowance, Random& rand
   usage.repeats += request.first ? 0 : 1;
   usage.eager += request.eager ? 1 : 0;
   usage.ignored += request.eager && request.follows_refusal ? 1 : 0;
+  usage.streams = std::max<float>(usage.streams, request.peak_streams);
   const Sources::Judgement judged = histories_.sources.judge(request.source, usage, now, &random);
   Weight weight = judged.weight;
+  request.probed_until = judged.probed_until;
   request.standing = judged.standing;
   if (weight >= kHeavy && allowance.is_short) {
     const bool is_odd = histories_.baseline.is_odd(request.traits, now);

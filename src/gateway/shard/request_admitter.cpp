@@ -104,6 +104,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   void check_deadline(Instant now, bool can_free_keys) {
     if (now < deadline_) return;
     if (!is_open_) return drop_claim();
+    if (screened_.is_refusal()) return refuse_as_screened(now);
     admitter_.watched_.erase(this);
     if (can_free_keys && admission_.is_crowded(request_.service, screened_.weight)) refuse(Refusal::over_cap);
   }
@@ -189,7 +190,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     const Duration lag =
         std::max({now - query.behind_since, ledger_lag, admitter_.node_.mesh().input_lag(now)});
     screened_ = admitter_.admission_.shard().screen(request_, lag, now, &traits);
-    if (screened_.is_refusal()) return refuse(refusal_for(screened_), screened_.move_client);
+    if (screened_.is_refusal()) return refuse_as_screened(now);
 
     if (is_early_ && (query.keyed != keyed_ || query.service != service_ || query.long_body)) drop_claim();
     if (is_early_) admitter_.watched_.erase(this);
@@ -206,6 +207,13 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     is_partial_ = query.long_body;
     is_early_ = false;
     claim();
+  }
+
+  void refuse_as_screened(Instant now) {
+    if (now >= screened_.not_before) return refuse(refusal_for(screened_), screened_.move_client);
+    drop_claim();
+    deadline_ = screened_.not_before;
+    admitter_.watch(*this);
   }
 
   void claim() {
@@ -394,6 +402,7 @@ admission::Request RequestAdmitter::describe(const proxy::Query& query, Instant 
           .follows_refusal = query.follows_refusal,
           .exempt = is_protected_(query.client),
           .is_multiplexed = query.head != nullptr && query.head->version == 20,
+          .peak_streams = query.peak_streams,
           .may_detour = !is_guest && !query.is_passthrough,
           .found_no_application = query.found_no_application,
           .refused_by = query.refused_by ? std::optional(mesh::Address::from_number(*query.refused_by).node)

@@ -13,6 +13,8 @@ namespace {
 /// A new connection has this long to speak, even if the gateway is closing or crowded.
 constexpr Duration kFirstRequestSoon = 5s;
 constexpr Duration kLinger = 10s;
+/// A client with more requests than this outstanding is eager.
+constexpr int kUsualPipeline = 4;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
 /// After so many in a row the connection is closed, which costs a client with a backlog only a handshake.
 constexpr int kMostIgnoredRefusals = 60;

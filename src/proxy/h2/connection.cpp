@@ -276,6 +276,8 @@ void H2Connection::start_streams() {
   size_t first = streams_.size();
   while (first > 0 && !streams_[first - 1]->has_started()) --first;
   if (first == streams_.size()) return;
+  static_assert(kMostExchanges <= UINT8_MAX);
+  order_.past.peak_streams = std::max(order_.past.peak_streams, static_cast<std::uint8_t>(streams_.size()));
   Stream& client = link_.client;
   if (!is_exempt_) context_.sockets.watch(client, SocketMemory::Peer::client, source_of(address_));
   const CertifiedClient* certified = client.certified_client();
@@ -286,12 +288,8 @@ void H2Connection::start_streams() {
     stream.start(service_,
                  {address_, service_->endpoint_for(address_), client.uses_tls(),
                   certified != nullptr ? std::optional(certified->certificate) : std::nullopt},
-                 {.is_first = is_first, .eager = !is_first && is_eager(i)});
+                 {.is_first = is_first, .eager = !is_first && follows_at_once(client, idle_since_)});
   }
-}
-
-bool H2Connection::is_eager(size_t open_streams) const {
-  return open_streams >= kUsualPipeline || follows_at_once(link_.client, idle_since_);
 }
 
 void H2Connection::charge_stalls() {

@@ -73,7 +73,6 @@ class H2Connection final : H2Session::Handler {
   [[nodiscard]] bool must_wait(const FrameRun& run) const;
   void settle_budget();
   void start_streams();
-  [[nodiscard]] bool is_eager(size_t open_streams) const;
   void sweep();
   void charge_stalls();
   /// Returns whether that left anything to send.

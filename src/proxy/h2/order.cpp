@@ -42,6 +42,7 @@ Task<> StreamOrder::Place::await(History& history, std::string_view key, std::fu
   history.waited_behind = order_.past.is_broken ? Refusal::out_of_turn : shared_refusal_;
   history.follows_refusal = past.was_refused || past.heard_refusals != past.refusals;
   history.follows_shortage = past.found_no_room;
+  history.peak_streams = past.peak_streams;
 }
 
 void StreamOrder::Place::pass() {

@@ -50,6 +50,7 @@ class StreamOrder {
     std::uint32_t heard_refusals = 0;  ///< Those that the client is known to have.
     bool was_refused = false;          ///< The last request, as is the next.
     bool found_no_room = false;
+    std::uint8_t peak_streams = 1;
     bool is_broken = false;  ///< A request that was given up may still arrive, so no other may follow it.
   };
   Past past;

@@ -206,6 +206,7 @@ void Exchange::ask(Duration waited, bool found_no_application) {
               .certified = sender_.certificate.has_value(),
               .eager = history_.eager,
               .follows_refusal = history_.follows_shortage,
+              .peak_streams = history_.peak_streams,
               .long_body = request_.is_long(),
               .may_last = request_.head().method == "GET",
               .found_no_application = found_no_application,

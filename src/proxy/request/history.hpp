@@ -24,10 +24,8 @@ struct History {
   const detour::wire::Passage* passage = nullptr;
   /// Null if the next request waits for this one's answer.
   Turn* turn = nullptr;
+  std::uint8_t peak_streams = 1;  ///< The most that its connection has had open at once.
 };
-
-/// A client with more requests than this outstanding is eager.
-constexpr int kUsualPipeline = 4;
 
 /// Whether a request that arrives now was sent without any pause after the answer that left at `answered`.
 inline bool follows_at_once(const Stream& client, Instant answered) {

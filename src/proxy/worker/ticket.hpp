@@ -22,6 +22,7 @@ struct Query {
   bool certified = false;
   bool eager = false;                 ///< It came the moment that the client had the last answer.
   bool follows_refusal = false;       ///< One of admission's.
+  std::uint8_t peak_streams = 1;      ///< As in History.
   bool long_body = false;             ///< It goes on at the client's pace, holding its permit meanwhile.
   bool may_last = false;              ///< A GET, which may be a long-poll, a stream or a WebSocket.
   bool is_passthrough = false;        ///< A whole connection, which can take no detour.
