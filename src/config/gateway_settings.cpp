@@ -133,10 +133,10 @@ void read_http2(TomlTable& table, const Service& service, ApplicationSettings& s
   if (!settings.http2) return;
   if (!service.tls)
     table.require("http2").fail("needs the service's certificate and key, since clients choose it in TLS");
-  if (!settings.application_http2 && !settings.expect_continue && !settings.count_on_ack) {
+  if (!settings.application_http2 && !settings.expect_continue) {
     table.require("http2").fail(
-        "needs application_http2, expect_continue or count_on_ack. A connection's requests stay in order, so "
-        "without an early confirmation each would wait for the answer to the one before it");
+        "needs application_http2 or expect_continue. A connection's requests stay in order, so each waits "
+        "until the application confirms that it has read the one before. count_on_ack cannot show that");
   }
 }
 

@@ -21,7 +21,8 @@ CLIENTS = Path(__file__).with_name("http2_clients")
 ORIGIN, RPC = f"https://{SERVICE}", f"{SERVICE}:8443"
 SETTINGS = """[gateway.service.payments]
 http2 = true
-{confirmation} = true
+expect_continue = true
+count_on_ack = {count_on_ack}
 [gateway.service.rpc]
 http2 = true
 application_http2 = true
@@ -29,10 +30,10 @@ application_http2 = true
 THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 
 
-def start(origins=None, confirmation="expect_continue", **settings):
+def start(origins=None, count_on_ack=False, **settings):
     """Payments go to the rig's HTTP/1.1 application. `mesh.versions` has the Via of each."""
     mesh = Mesh(origins, services=[Service(port=443, tls="tls"), Service("rpc", 8443, (8081,), "tls")],
-                extra=SETTINGS.format(confirmation=confirmation), own_applications=True, **settings)
+                extra=SETTINGS.format(count_on_ack=str(count_on_ack).lower()), own_applications=True, **settings)
     mesh.versions, mesh.rpc_servers = collections.Counter(), {}
     for origin in mesh.origins:
         mesh.start_application(origin)
@@ -153,9 +154,11 @@ def test_real_clients_leave_a_draining_gateway():
 
 def test_init_says_what_http2_needs():
     mesh = Mesh(services=[Service(port=443, tls="tls")], extra="[gateway.service.payments]\nhttp2 = true\n")
-    code, text = mesh.try_init()
-    assert code != 0 and "needs application_http2, expect_continue or count_on_ack" in text
-    mesh.services, mesh.extra = [Service()], mesh.extra + "count_on_ack = true\n"
+    for setting in ("", "count_on_ack = true\n"):
+        mesh.extra += setting
+        code, text = mesh.try_init()
+        assert code != 0 and "needs application_http2 or expect_continue" in text
+    mesh.services, mesh.extra = [Service()], mesh.extra + "expect_continue = true\n"
     code, text = mesh.try_init()
     assert code != 0 and "certificate" in text
 
@@ -232,11 +235,10 @@ def stop_home(mesh):
     require(until(lambda: mesh.local(f"{home}1")["proxy"]["healthy_applications"] == 1, 20), "it stayed healthy")
 
 
-@pytest.mark.parametrize("size, confirmation, way", [
-    (100_000, "expect_continue", "at_home"), (300_000, "expect_continue", "at_home"), (300_000, "count_on_ack", "at_home"),
-    (300_000, "expect_continue", "by_detour")])
-def test_no_stream_overtakes_an_upload_whose_packets_are_lost(size, confirmation, way):
-    mesh = start(THREE if way == "by_detour" else None, confirmation)
+@pytest.mark.parametrize("size, count_on_ack, way", [
+    (100_000, False, "at_home"), (300_000, False, "at_home"), (300_000, True, "at_home"), (300_000, False, "by_detour")])
+def test_no_stream_overtakes_an_upload_whose_packets_are_lost(size, count_on_ack, way):
+    mesh = start(THREE if way == "by_detour" else None, count_on_ack)
     if way == "by_detour":
         node = send_pair(size, "at_once")
         stop_home(mesh)
@@ -252,9 +254,9 @@ def test_no_stream_overtakes_an_upload_whose_packets_are_lost(size, confirmation
     assert [receipt.key for receipt in mesh.receipts if receipt.key not in (None, "first")] in (["upload", "next"], ["upload"])
 
 
-@pytest.mark.parametrize("confirmation, way", [("expect_continue", "at_home"), ("count_on_ack", "at_home"), ("count_on_ack", "by_detour")])
-def test_a_stream_runs_behind_the_head_of_an_upload_that_has_paused(confirmation, way):
-    mesh = start(THREE if way == "by_detour" else None, confirmation)
+@pytest.mark.parametrize("count_on_ack, way", [(False, "at_home"), (True, "at_home"), (True, "by_detour")])
+def test_a_stream_runs_behind_the_head_of_an_upload_that_has_paused(count_on_ack, way):
+    mesh = start(THREE if way == "by_detour" else None, count_on_ack)
     node = send_pair(300_000, "late")
     if way == "by_detour":
         stop_home(mesh)
@@ -264,10 +266,9 @@ def test_a_stream_runs_behind_the_head_of_an_upload_that_has_paused(confirmation
     assert [receipt.key for receipt in mesh.receipts if receipt.key] == ["first", "upload", "next"]
 
 
-@pytest.mark.parametrize("confirmation", ["expect_continue", pytest.param("count_on_ack", marks=pytest.mark.open_bug(
-    "a host acknowledges what its frozen server has not read"))])
-def test_streams_stay_in_order_at_a_server_that_is_late_to_read_one(confirmation):
-    mesh, parse = start(confirmation=confirmation), Request.parse_request
+@pytest.mark.parametrize("count_on_ack", [False, True])
+def test_streams_stay_in_order_at_a_server_that_is_late_to_read_one(count_on_ack):
+    mesh, parse = start(count_on_ack=count_on_ack), Request.parse_request
 
     def parse_late(request):
         if b"upload" in request.rfile.peek():
@@ -276,8 +277,7 @@ def test_streams_stay_in_order_at_a_server_that_is_late_to_read_one(confirmation
     Request.parse_request = parse_late
     send_pair(100).wait(60)
     keys = [receipt.key for receipt in mesh.receipts if receipt.key]
-    with excused_if(keys == ["next", "upload"]):
-        assert keys in (["upload", "next"], ["upload"])
+    assert keys in (["upload", "next"], ["upload"])
 
 
 def test_a_call_waits_for_the_head_of_a_grpc_stream_and_not_for_its_end(channel):

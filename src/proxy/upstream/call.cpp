@@ -18,7 +18,6 @@ constexpr Duration kStall = 1s;
 constexpr Duration kPatienceAfterClose = 5s;
 /// A server may leave more of a body than this in its socket while it works on the start.
 constexpr size_t kOneRead = size_t{16} << 10;
-constexpr size_t kTlsRecordBytes = size_t{16} << 10;
 /// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
 constexpr size_t kMostBodyForReuse = size_t{64} << 10;
 
@@ -72,7 +71,6 @@ Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest&
   std::vector<Field>& fields = request.head().fields;
   if (expects_continue) fields.push_back({"Expect", "100-continue"});
   write_head(outgoing_, request.head(), framing_);
-  head_bytes_ = outgoing_.size();
   if (expects_continue) fields.pop_back();
   write_body(outgoing_, request.start_of_body(), framing_, false);
   take_tail();
@@ -196,14 +194,7 @@ void Call::report_placed() {
 
 // A 100 can come before the end of a short body has arrived.
 bool Call::awaits_acknowledgement() const {
-  if (on_placed && request_.is_long()) return on_delivered != nullptr;
   return sent_whole_ && (on_delivered || (on_placed && has_continued_));
-}
-
-// TLS gives out nothing of a record before its end.
-bool Call::has_head_arrived() const {
-  const size_t needed = head_bytes_ + (application_.uses_tls() ? kTlsRecordBytes : 0);
-  return application_.unacknowledged_bytes() + needed <= sent_bytes_;
 }
 
 Task<> Call::watch_delivery(Instant& next_look) {
@@ -211,7 +202,7 @@ Task<> Call::watch_delivery(Instant& next_look) {
   if (co_await fiber_.wait(next_look) && Clock::now() < next_look) co_return;
   next_look = Clock::now() + kAckPeriod;
   if (on_delivered && is_delivered()) std::exchange(on_delivered, nullptr)(Clock::now() - kAckDelay);
-  if (request_.is_long() ? has_head_arrived() : is_delivered()) report_placed();
+  if (has_continued_ && is_delivered()) report_placed();
 }
 
 Task<std::optional<Trouble>> Call::read_head() {

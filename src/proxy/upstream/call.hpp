@@ -64,7 +64,6 @@ class Call {
   void report_placed();
   /// Whether an acknowledgement would call on_delivered or on_placed.
   [[nodiscard]] bool awaits_acknowledgement() const;
-  [[nodiscard]] bool has_head_arrived() const;
   /// Waits for any event, or until `next_look`, when it looks for the acknowledgement.
   Task<> watch_delivery(Instant& next_look);
   void on_final_head();
@@ -80,7 +79,6 @@ class Call {
   Framing framing_;
   std::string outgoing_;
   std::string_view unsent_;  // the end of outgoing_
-  size_t head_bytes_ = 0;
   std::uint64_t sent_bytes_ = 0;
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
