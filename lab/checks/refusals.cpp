@@ -38,9 +38,8 @@ class RefusalCheck {
           add_refusal(story, *attempt, "as a stream", figures_.with_503);
       } else {
         check_time_to_receipt(story, *attempt, turn);
-        turn = connection.http2                      ? std::max(turn, end_of_turn(*attempt))
-               : attempt->ending == Ending::answered ? attempt->at
-                                                     : kNever;
+        // Streams are sent side by side, so each is timed as if it had a connection of its own.
+        if (!connection.http2) turn = attempt->ending == Ending::answered ? attempt->at : kNever;
       }
     }
     if (!story.was_established()) return check_unopened(story);
@@ -60,13 +59,6 @@ class RefusalCheck {
                       run_.describe(story), connection.bytes_acked, cut_short ? "was closed" : "timed out"),
           run_.evidence(story));
     }
-  }
-
-  /// A stream waits until the one before it has been read, and the news of that has come back.
-  [[nodiscard]] Instant end_of_turn(const Attempt& attempt) const {
-    if (const history::Receipt* receipt = run_.story_of(attempt).receipt_of(attempt))
-      return receipt->at + run_.setup.backhaul_round_trip;
-    return attempt.ending == Ending::answered ? attempt.at : kNever;
   }
 
   void check_unopened(const ConnectionStory& story) {

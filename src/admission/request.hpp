@@ -31,14 +31,17 @@ struct Request {
   bool is_in_flood = false;  ///< The Shard sets it: far more is asked than its service's own limits allow.
   bool first = false;        ///< On its connection.
   bool eager = false;        ///< Its client sent it the moment that it had the last answer.
-  bool follows_refusal = false;   ///< That answer was a refusal.
-  bool exempt = false;            ///< The operator vouches for the source, so it always has weight 0.
-  bool is_multiplexed = false;    ///< Its connection may carry other requests meanwhile.
-  std::uint8_t peak_streams = 1;  ///< The most that it has carried at once.
+  bool follows_refusal = false;     ///< That answer was a refusal.
+  bool exempt = false;              ///< The operator vouches for the source, so it always has weight 0.
+  bool is_multiplexed = false;      ///< Its connection may carry other requests meanwhile.
+  std::uint8_t peak_streams = 1;    ///< The most that it has carried at once.
+  std::uint8_t streams_behind = 0;  ///< Those that wait for their turns.
+  bool follows_shortage = false;    ///< One ahead of it lacked room while it waited for its own.
   bool may_detour = false;
   bool found_no_application = false;  ///< It had a permit, but no connection could be made.
   std::optional<NodeId> refused_by;   ///< The host of its first detour.
   Duration spent{};                   ///< Of its client's patience, before it was screened here.
+  Duration waited_for_turn{};  ///< It counts as `spent`, but leaves time for a detour if there is room.
   /// For a request of another gateway's client: the weight that it has there.
   std::optional<Weight> guest;
   Traits traits;
@@ -74,6 +77,7 @@ struct Decision {
   Instant deadline{};
   Standing standing{};       ///< Its source's, when it was screened.
   bool is_from_bot = false;  ///< As in Request.
+  bool lacks_room = false;   ///< For a stream and those behind it to go without a wait.
   Instant not_before{};      ///< A refusal by Shard::screen() is delayed until then.
 
   [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }

@@ -18,6 +18,8 @@ constexpr Duration kLightWait = 800ms;
 constexpr Duration kFairWait = 350ms;
 /// A detour takes a round trip and a new claim, so none begins with less than this left of the long wait.
 constexpr Duration kDetourTime = 600ms;
+/// For a stream's permit, however long it has waited for its turn.
+constexpr Duration kLeastWait = 200ms;
 
 // Permits taken in a bunch come free in a bunch, with a gap in which even the lightest request would wait. So
 // heavy sources, and all under excess demand, take them at an even pace.
@@ -151,11 +153,16 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
   count_demand(request, weight, 1);
   summary_.guests += request.guest ? 1 : 0;
 
+  const bool lacks_room = request.is_multiplexed && lacks_room_for_streams(request, weight, now);
+  const Duration least_left = kLeastWait + (lacks_room || request.follows_shortage ? 0s : kDetourTime);
+  request.spent =
+      std::max(request.spent, std::min(request.spent + request.waited_for_turn, kLongWait - least_left));
+
   const Strain::Relief relief = strain_.relieve(lag, weight, !request.is_multiplexed && !request.guest);
   counters_.moved += relief.close ? 1 : 0;
   counters_.shed += relief.refuse ? 1 : 0;
   Decision decision{.weight = weight};
-  if (weight == kFlooder && allowance_.refuse_flooders) {
+  if (weight == kFlooder && allowance_.is_mesh_busy) {
     decision = refuse(request, weight, Kind::slow_down);
   } else if (relief.refuse) {
     decision = refuse(request, weight, relief.close ? Kind::busy : Kind::over_cap);
@@ -170,6 +177,7 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
   decision.move_client |= relief.close || request.loses_connection;
   decision.is_from_bot = request.is_from_bot;
   decision.is_in_flood = request.is_in_flood;
+  decision.lacks_room = lacks_room || decision.is_refusal();
   decision.screened = now;
   decision.standing = request.standing;
   decision.deadline = now + kLongWait - request.spent;
@@ -287,6 +295,14 @@ bool Shard::is_excess(const Request& request, Weight weight) const {
   return (weight != kNewcomer || !request.first) && weight >= terms(request.service).excess_from;
 }
 
+bool Shard::lacks_room_for_streams(const Request& request, Weight weight, Instant now) const {
+  if (allowance_.is_mesh_busy || is_crowded(request.service, weight)) return true;
+  if (counts_[Counts::waiting_with(weight)] == 0 && turn_of(weight, now) <= now) return false;
+  double room = 0;
+  for (const Detour& detour : terms(request.service).detours) room += detour.room_for(weight);
+  return room <= request.streams_behind;
+}
+
 // If regulars alone are too many, their own line would make them all late.
 bool Shard::goes_first(const Request& request, Weight weight, Instant now) const {
   return weight == 0 && is_from_regular(request) && is_excess(request, weight) &&
@@ -306,7 +322,8 @@ std::optional<Kind> Shard::reason_to_turn_away(const Request& request, Weight we
   const int missing = held + spared_by(weight) + counts_[Counts::waiting_with(weight)] + 1 - permits;
   if (missing <= 0) return std::nullopt;
   const bool is_slow =
-      counts_.pool.free_at(missing, now + (allowance_.overloaded ? 2 : 1) * kDetourWait) == Instant::max();
+      counts_.pool.free_at(missing + request.streams_behind,
+                           now + (allowance_.overloaded ? 2 : 1) * kDetourWait) == Instant::max();
   const double longest = is_excess(request, weight) ? 1.5 * reserve_for(permits)
                                                     : to_seconds(kLongWait) * permits + kWhileStarting;
   if (is_slow && may_leave(request, weight, now)) return Kind::detour;

@@ -105,6 +105,7 @@ class Shard {
   [[nodiscard]] Decision::Kind past_rate(const Request& request, Weight weight) const;
   void count_in_flight(const Request& request, int change);
   [[nodiscard]] bool is_excess(const Request& request, Weight weight) const;
+  [[nodiscard]] bool lacks_room_for_streams(const Request& request, Weight weight, Instant now) const;
   /// Whether it passes the other light requests, while those are too many.
   [[nodiscard]] bool goes_first(const Request& request, Weight weight, Instant now) const;
   /// Whether lighter requests alone would fill the mesh.

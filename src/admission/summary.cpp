@@ -27,7 +27,7 @@ void visit(auto& each, const std::pair<const size_t, Allowance::Service>& entry)
 }
 
 void visit(auto& each, Is<Allowance> auto& allowance) {
-  each(allowance.headroom_from, allowance.headroom, allowance.overloaded, allowance.refuse_flooders,
+  each(allowance.headroom_from, allowance.headroom, allowance.overloaded, allowance.is_mesh_busy,
        allowance.short_of_connections, allowance.short_of_flows, allowance.crowded_by_flows,
        allowance.moving_share, allowance.services, allowance.evicted, allowance.swamped, allowance.is_short,
        allowance.unnamed);

@@ -75,9 +75,9 @@ struct Allowance {
   /// wait.
   Weight headroom_from = kChurner;
   int headroom = 0;
-  bool overloaded = false;  ///< Light demand has exceeded the caps for longer than a burst would.
-  bool swamped = false;     ///< By so much that closing the door will not mend it.
-  bool refuse_flooders = false;
+  bool overloaded = false;             ///< Light demand has exceeded the caps for longer than a burst would.
+  bool swamped = false;                ///< By so much that closing the door will not mend it.
+  bool is_mesh_busy = false;           ///< Its demand is over kBusyLoad, so flooders are refused.
   bool short_of_connections = false;   ///< Sockets or flow entries are filling up.
   bool short_of_flows = false;         ///< The sites' tables are nearly full.
   bool crowded_by_flows = false;       ///< They are so even without the connections that have closed.

@@ -412,7 +412,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   }
   door_.update(loads, tick);
   count_time(loads.mesh, sheds, tick.elapsed);
-  refuse_flooders_ = loads.mesh.demand.below(kWeights) > kBusyLoad * loads.mesh.home;
+  is_mesh_busy_ = loads.mesh.demand.below(kWeights) > kBusyLoad * loads.mesh.home;
   // The busy mesh is what lets a suspect be refused, and so shows whether it is a flooder.
   if (loads.mesh.demand.below() > kBusyLoad * loads.mesh.home) busy_until_ = now + 1s;
   sources().set_under_attack(now < busy_until_ &&
@@ -431,7 +431,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   const bool has_flooders = loads.mesh.demand.by_weight[kFlooder] >= 1;
   orders.allowance = {.headroom = static_cast<int>(std::lround(
                           std::sqrt(std::max(0.0, demand_.below(kHeavy))) * (has_flooders ? 0.75 : 0.5))),
-                      .refuse_flooders = refuse_flooders_,
+                      .is_mesh_busy = is_mesh_busy_,
                       .short_of_connections = short_of_connections,
                       .short_of_flows = all.connections + all.lingering > kCrowded * max_flows_,
                       .crowded_by_flows = all.connections > kCrowded * max_flows_,

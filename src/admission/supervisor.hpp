@@ -74,7 +74,7 @@ class Supervisor {
   /// Requests a second, without those of flooders.
   [[nodiscard]] double demand() const { return demand_.below(); }
   /// Whether sources that ignore refusals are asking, and being refused.
-  [[nodiscard]] bool under_attack() const { return refuse_flooders_ && demand_.by_weight[kFlooder] >= 1; }
+  [[nodiscard]] bool under_attack() const { return is_mesh_busy_ && demand_.by_weight[kFlooder] >= 1; }
 
  private:
   struct Peer {
@@ -160,7 +160,7 @@ class Supervisor {
   Instant short_until_;
   Instant regulars_held_until_;
   int unread_before_ = 0;
-  bool refuse_flooders_ = false;
+  bool is_mesh_busy_ = false;
 };
 
 }  // namespace seawall::admission

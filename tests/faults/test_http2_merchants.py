@@ -6,7 +6,6 @@ import pytest
 
 from rig.mesh import Mesh, Service
 from rig.network import SERVICE
-from rig.open_bug import excused_if
 from rig.shell import background, paced, sh, spawn, until
 
 # Its payments fall due at random, whatever the answers are, and none is tried again.
@@ -51,14 +50,13 @@ def pay(count, due_seconds, seconds):
     return json.loads(sh(f"NODE_EXTRA_CA_CERTS=tls.pem node merchant.js https://{SERVICE} {count} {due_seconds} {seconds}", "client"))
 
 
-@pytest.mark.open_bug("a stream's time for a refusal starts only when the one ahead has been confirmed")
 def test_excess_streams_are_answered_or_refused_in_time():
     start(cap=10)
     answers = pay(100, 0, 60)
     longest = max(wait for _, wait in answers)
+    print(f"{sum(status == 200 for status, _ in answers)} were served, and the longest wait was {longest} s")
     assert len(answers) == 100 and {status for status, _ in answers} <= {200, 503}
-    with excused_if(longest < 30):
-        assert longest < 4  # twice the promise, for a busy machine
+    assert longest < 4  # twice the promise, for a busy machine
 
 
 def start_full(seconds=32):

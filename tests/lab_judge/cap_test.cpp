@@ -222,12 +222,12 @@ TEST(Cap, TwoSegmentsSentAgainAsOneGiveMoreTimeOnlyIfTheFirstWasLost) {
   }
 }
 
-TEST(Cap, AStreamWaitsOnlyUntilTheOneBeforeItIsRead) {
+TEST(Cap, AnEarlierStreamGivesARefusalNoMoreTime) {
   for (const bool is_http2 : {false, true}) {
     Story story;
     demand(story, 10, 297, 0);
     is_http2 ? story.open_http2(15) : story.open(15);
-    story.answered(20, 0, 0, 2.5);
+    story.answered(20, 0, 0, 2.5, 1.5);
     story.refused(20, 3);
     story.close(120);
     EXPECT_EQ(testing::Value(violations(story.judge()), Contains("cap: late refusal")), is_http2);

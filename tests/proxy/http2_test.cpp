@@ -194,6 +194,25 @@ TEST_F(Http2, ARequestWaitsBehindABodyForAsLongAsThatKeepsComing) {
   EXPECT_THAT(targets(), ElementsAre("/first", "/second"));
 }
 
+TEST_F(Http2, ALineThatMovesGivesNoMoreTimeOnceRoomIsShort) {
+  rig.judge_with([](const Query&) { return proxy::Verdict{.lacks_room = true}; });
+  H2Peer client(rig.connect());
+  client.send(h2_head(1, "POST", "/first", false) + h2_head(3, "POST", "/second", false) + get(5, "/third"));
+  ASSERT_TRUE(client.sync());
+  client.send(h2_data(1, "x", true));
+  ASSERT_EQ(client.await_response(1).head.status, 200);
+  for (int part = 0; part < 16; ++part) {
+    client.send(h2_data(3, std::string(500, 'x'), false));
+    std::this_thread::sleep_for(100ms);
+  }
+  client.send(h2_data(3, "", true));
+  EXPECT_EQ(client.await_response(5).head.status, 503);
+  EXPECT_EQ(client.await_response(3).head.status, 200);
+  EXPECT_THAT(targets(), ElementsAre("/first", "/second"));
+  EXPECT_EQ(rig.queries().at(0).backlog.behind, 2);
+  EXPECT_EQ(rig.queries().at(1).peak_streams, 3);
+}
+
 TEST_F(Http2, ARequestBehindABodyThatStallsIsRefused) {
   H2Peer client(rig.connect());
   client.send(h2_head(1, "POST", "/first", false) + h2_data(1, "x", false) + get(3, "/second"));

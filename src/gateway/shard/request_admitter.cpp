@@ -11,6 +11,8 @@ using proxy::Verdict;
 /// While its key is held, a retry of the request elsewhere gets 409.
 constexpr Duration kEarlyClaimLife = 1s;
 constexpr Duration kCheckPeriod = 100ms;
+/// Such a wait for a permit shows that room is short, whatever other origins report.
+constexpr Duration kNotableWait = 250ms;
 /// One for room, and one more to the origin that must repeat a lost request.
 constexpr std::uint32_t kMostHops = 2;
 
@@ -272,7 +274,12 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   void ask_permit() {
     const Instant now = Clock::now();
     admitter_.admission_.shard().request(
-        request_, screened_, [this](admission::Decision decision) { on_permit(decision); }, now);
+        request_, screened_,
+        [this, now](admission::Decision decision) {
+          screened_.lacks_room |= request_.is_multiplexed && Clock::now() - now >= kNotableWait;
+          on_permit(decision);
+        },
+        now);
     admission_.schedule(now);
   }
 
@@ -287,7 +294,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     }
     has_place_ = true;
     ++admitter_.report_.levels.at_applications;
-    decide({.move_on = decision.move_client});
+    decide({.move_on = decision.move_client, .lacks_room = screened_.lacks_room});
   }
 
   void take_detour(admission::Decision decision) {
@@ -302,11 +309,14 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     Verdict::Detour detour{host->address};
     detour.passage.set_hops(hops_ + 1);
     detour.passage.set_weight(screened_.weight);
-    detour.passage.set_spent_ms((request_.spent + (Clock::now() - screened_.screened) + host->round_trip) /
-                                1ms);
+    detour.passage.set_spent_ms(
+        (admission::kLongWait - (screened_.deadline - Clock::now()) + host->round_trip) / 1ms);
     ++admitter_.report_.counts.detours;
     close();  // which frees its key for the host
-    decide({.kind = Verdict::Kind::detour, .detour = std::move(detour), .move_on = move_on});
+    decide({.kind = Verdict::Kind::detour,
+            .detour = std::move(detour),
+            .move_on = move_on,
+            .lacks_room = screened_.lacks_room});
   }
 
   void refuse(Refusal refusal, bool move_on = false) {
@@ -314,7 +324,8 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     decide({.kind = Verdict::Kind::refuse,
             .refusal = refusal,
             .move_on = move_on,
-            .from_bot = screened_.is_from_bot});
+            .from_bot = screened_.is_from_bot,
+            .lacks_room = screened_.lacks_room});
   }
 
   [[nodiscard]] bool is_key_stuck() const { return claim_ && !claim_->can_release(); }
@@ -403,11 +414,14 @@ admission::Request RequestAdmitter::describe(const proxy::Query& query, Instant 
           .exempt = is_protected_(query.client),
           .is_multiplexed = query.head != nullptr && query.head->version == 20,
           .peak_streams = query.peak_streams,
+          .streams_behind = query.backlog.behind,
+          .follows_shortage = query.backlog.lacked_room,
           .may_detour = !is_guest && !query.is_passthrough,
           .found_no_application = query.found_no_application,
           .refused_by = query.refused_by ? std::optional(mesh::Address::from_number(*query.refused_by).node)
                                          : std::nullopt,
           .spent = behind + query.held + query.waited + (is_guest ? query.passage->spent_ms() : 0) * 1ms,
+          .waited_for_turn = query.backlog.waited,
           .guest = is_guest ? std::optional<admission::Weight>(query.passage->weight()) : std::nullopt};
 }
 

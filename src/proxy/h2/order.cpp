@@ -5,7 +5,8 @@
 namespace seawall::proxy {
 namespace {
 
-/// For the requests ahead to move at all. With the sweep's delay, a refusal comes within 2 s.
+/// For the requests ahead to move at all, or to be gone if room is short. With the sweep's delay, a refusal
+/// comes within 2 s.
 constexpr Duration kPatience = 1500ms;
 constexpr int kMostClaimsAhead = 64;
 
@@ -30,13 +31,17 @@ Task<> StreamOrder::Place::await(History& history, std::string_view key, std::fu
   order_.claim_ahead();
   const Instant began = Clock::now();
   while (&order_.places_.front() != this && !shared_refusal_ && !order_.past.is_broken && !is_abandoned_) {
-    const Instant deadline = std::max(began, order_.moved_) + kPatience;
-    if (Clock::now() >= deadline) {
+    co_await fiber_.wait(began + kPatience);  // and after that until each sweep
+    const Instant now = Clock::now();
+    history.backlog = {.waited = now - began, .lacked_room = order_.short_at_ >= began};
+    if (shared_refusal_ || now < began + kPatience) continue;
+    if (history.backlog.lacked_room) {
+      shared_refusal_ = Refusal::over_cap;
+    } else if (now >= order_.moved_ + kPatience) {
       shared_refusal_ = Refusal::out_of_turn;
-    } else {
-      co_await fiber_.wait(deadline);
     }
   }
+  history.backlog.behind = order_.places_.size() - 1;
   claim_ = nullptr;
   const Past& past = order_.past;
   history.waited_behind = order_.past.is_broken ? Refusal::out_of_turn : shared_refusal_;

@@ -21,6 +21,7 @@ class StreamOrder {
 
     Task<> await(History& history, std::string_view key, std::function<void()> claim) override;
     void pass() override;
+    void on_shortage() override { order_.short_at_ = Clock::now(); }
     void on_refused(Refusal refusal, bool is_shared) override;
     /// More of its body has come. While the first moves, those behind it keep waiting.
     void on_progress();
@@ -60,8 +61,9 @@ class StreamOrder {
 
   void claim_ahead();
 
-  boost::intrusive::list<Place, boost::intrusive::constant_time_size<false>> places_;
+  boost::intrusive::list<Place> places_;
   Instant moved_;
+  Instant short_at_;  ///< Streams that were waiting then gain no time when the line moves.
   /// Admission has not seen these requests yet, so a client earns more with each one that is confirmed.
   std::uint8_t claims_ahead_ = kFirstClaimsAhead;
 };

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kLongWait = 250ms;
 /// A host's refusal that comes within this leaves time to try another.
 constexpr Duration kEarlyRefusal = 600ms;
+/// A detour that takes so long to be confirmed has waited for room.
+constexpr Duration kSlowDetour = 600ms;
 /// Any gRPC call may be a stream. One that is younger, or has a key, is taken to have an end.
 constexpr Duration kLongestCall = 5s;
 constexpr size_t kFewWebSockets = 8;
@@ -134,6 +136,7 @@ Task<Next> Exchange::obey_verdict() {
   }
   Verdict& verdict = *ticket_->verdict();
   if (context_.access_log.is_on()) decided_ = Clock::now();
+  if (history_.turn != nullptr && verdict.lacks_room) history_.turn->on_shortage();
   if (verdict.move_on) reply_.move_on();
   from_bot_ = verdict.from_bot;
   if (verdict.kind == Verdict::Kind::forward) co_return co_await forward();
@@ -189,12 +192,13 @@ std::optional<Trouble> Exchange::check_host() {
 // If the refusal is lost with its connection, the client will take the request before this one to have
 // run. Acknowledgements raise no event, so this looks again at every sweep.
 Task<std::optional<Trouble>> Exchange::await_acknowledgement() {
-  const Instant deadline = Clock::now() + kClientPatience;
+  const Instant began = Clock::now();
   while (!request_.are_earlier_answers_delivered()) {
     if (request_.is_abandoned()) co_return Trouble{std::nullopt, Ending::broken};
-    if (Clock::now() >= deadline) co_return Trouble{std::nullopt, Ending::stalled};
+    if (Clock::now() >= began + kClientPatience) co_return Trouble{std::nullopt, Ending::stalled};
     co_await fiber_.wait(Clock::now());
   }
+  history_.backlog.waited += Clock::now() - began;
   co_return std::nullopt;
 }
 
@@ -213,6 +217,7 @@ void Exchange::ask(Duration waited, bool found_no_application) {
               .refused_by = refused_by_,
               .waited = waited,
               .held = std::exchange(request_.held_for, {}),
+              .backlog = history_.backlog,
               .behind_since = context_.poller.behind_since(),
               .passage = history_.passage,
               .head = &request_.head(),
@@ -316,7 +321,10 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   bool host_was_heard = true;
   {
     Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
-    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), [this] { pass_turn(); });
+    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), [this] {
+      if (history_.turn != nullptr && Clock::now() - asked_ >= kSlowDetour) history_.turn->on_shortage();
+      pass_turn();
+    });
     host_was_heard = detour.host_was_heard();
   }
   if (!trouble) co_return reply_.next();
@@ -376,7 +384,8 @@ void Exchange::on_answer(const Answer* copy) {
 Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
   const bool for_shortage =
       trouble.refusal == Refusal::over_cap || trouble.refusal == Refusal::ledger_unavailable;
-  if (for_shortage && (held_back_ || Clock::now() - asked_ >= kLongWait)) waited_in_vain_ = trouble.refusal;
+  if (for_shortage && (held_back_ || Clock::now() - asked_ + history_.backlog.waited >= kLongWait))
+    waited_in_vain_ = trouble.refusal;
   return refuse(trouble);
 }
 

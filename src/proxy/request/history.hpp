@@ -12,6 +12,13 @@ namespace seawall::proxy {
 
 class Turn;
 
+/// What a stream has seen while it waited for its turn. Admission sees only one of a connection's at a time.
+struct Backlog {
+  Duration waited{};
+  std::uint8_t behind = 0;   ///< The streams that still wait.
+  bool lacked_room = false;  ///< One ahead of it did.
+};
+
 struct History {
   bool is_first = false;
   bool eager = false;  ///< It came the moment that the client had the last answer.
@@ -25,6 +32,7 @@ struct History {
   /// Null if the next request waits for this one's answer.
   Turn* turn = nullptr;
   std::uint8_t peak_streams = 1;  ///< The most that its connection has had open at once.
+  Backlog backlog{};
 };
 
 /// Whether a request that arrives now was sent without any pause after the answer that left at `answered`.
@@ -43,6 +51,8 @@ class Turn {
   virtual Task<> await(History& history, std::string_view key, std::function<void()> claim) = 0;
   /// No later request can overtake it any more. Only the first call of this or the next counts.
   virtual void pass() = 0;
+  /// It found room short, so those that wait behind it are excess unless their turns come soon.
+  virtual void on_shortage() = 0;
   /// With `is_shared`, those that wait behind it would wait in vain too.
   virtual void on_refused(Refusal refusal, bool is_shared) = 0;
 

@@ -17,6 +17,7 @@ class TurnAtHome final : public Turn {
     // An empty pipe takes all of it.
     if (!std::exchange(has_passed_, true) && reply_.sent_bytes() == 0) home_.try_send(proof);
   }
+  void on_shortage() override {}
   void on_refused(Refusal, bool) override {}
 
  private:

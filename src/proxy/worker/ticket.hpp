@@ -11,6 +11,7 @@
 #include "proxy/io/task.hpp"
 #include "proxy/keys/keyed.hpp"
 #include "proxy/outcomes.hpp"
+#include "proxy/request/history.hpp"
 
 namespace seawall::proxy {
 
@@ -28,9 +29,10 @@ struct Query {
   bool is_passthrough = false;        ///< A whole connection, which can take no detour.
   bool is_inherited = false;          ///< An earlier process let it in, so it only takes up its place.
   bool found_no_application = false;  ///< So it can only go elsewhere.
-  std::optional<std::uint64_t> refused_by;         ///< The host of a detour that it has come back from.
-  Duration waited{};                               ///< For an earlier verdict of this gateway's.
-  Duration held{};                                 ///< By a hand-over. Later it is a part of `waited`.
+  std::optional<std::uint64_t> refused_by;  ///< The host of a detour that it has come back from.
+  Duration waited{};                        ///< For an earlier verdict of this gateway's.
+  Duration held{};                          ///< By a hand-over. Later it is a part of `waited`.
+  Backlog backlog{};
   Instant behind_since;                            ///< When the shard saw the oldest work that it has.
   const detour::wire::Passage* passage = nullptr;  ///< Of a guest.
   std::optional<Keyed> keyed;
@@ -54,8 +56,9 @@ struct Verdict {
   Refusal refusal{};
   std::string stored_answer;
   std::optional<Detour> detour;
-  bool move_on = false;   ///< Another origin has more room, so close the connection after the answer.
-  bool from_bot = false;  ///< With a refusal: its source does not behave like a client.
+  bool move_on = false;     ///< Another origin has more room, so close the connection after the answer.
+  bool from_bot = false;    ///< With a refusal: its source does not behave like a client.
+  bool lacks_room = false;  ///< For it and the streams behind it to go without a wait.
 };
 
 class Ticket;
