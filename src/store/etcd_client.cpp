@@ -11,7 +11,6 @@ namespace {
 
 using http::Json;
 
-constexpr Duration kLocalTimeout = 1s;
 constexpr Duration kQuorumTimeout = 10s;
 /// Raft silently drops a change of members that meets another or an election, so these are soon tried again.
 constexpr Duration kMembershipTimeout = 3s;
@@ -76,8 +75,8 @@ Json EtcdClient::post(const std::string& path, const Json& body, Duration timeou
   throw Error("etcd's {} failed: {}", path, answer.is_object() ? answer.value("message", "") : response.body);
 }
 
-MemberStatus EtcdClient::status() const {
-  const Json answer = post("maintenance/status", Json::object(), kLocalTimeout);
+MemberStatus EtcdClient::status(Duration timeout) const {
+  const Json answer = post("maintenance/status", Json::object(), timeout);
   return {.id = {number(answer.at("header"), "member_id")},
           .leader = {number(answer, "leader")},
           .revision = number(answer.at("header"), "revision"),

@@ -35,7 +35,9 @@ class EtcdClient {
  public:
   explicit EtcdClient(Path socket) : socket_(std::move(socket)) {}
 
-  [[nodiscard]] MemberStatus status() const;
+  /// etcd gives no status while it commits to its database, which takes up to three syncs. The default is the
+  /// longest that the other members wait for a silent leader.
+  [[nodiscard]] MemberStatus status(Duration timeout = 3s) const;
   /// etcd's own quorum read, which writes nothing. It shows that etcd answers, but before 3.4.42 it can be
   /// stale.
   [[nodiscard]] std::vector<Entry> read(const std::string& prefix) const;

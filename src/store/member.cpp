@@ -428,8 +428,10 @@ void Member::probe(Instant now) {
 void Member::inspect(Instant now) {
   const auto look = [own = client(), peer = serving_peer(now), disk = disk_, joined_as = joined_as_,
                      is_joining = own_.phase == Phase::joining, is_resuming = own_.phase == Phase::resuming,
-                     is_forced = epoch().is_forced, is_hung = now > hung_from_] {
-    Inspection found{.status = try_call([&] { return own.status(); })};
+                     is_serving = own_.phase == Phase::serving, is_forced = epoch().is_forced,
+                     is_hung = now > hung_from_] {
+    Inspection found{.status =
+                         try_call([&] { return is_serving ? own.status() : own.status(kProbeInterval); })};
     found.has_vote =
         !is_hung && found.status && !found.status->is_learner && found.status->leader != MemberId{};
     if (found.has_vote) {
