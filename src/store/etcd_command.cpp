@@ -35,6 +35,8 @@ nlohmann::json settings_for(const EtcdLaunch& launch) {
       {"initial-cluster-state", launch.start == Start::joining ? "existing" : "new"},
       {"force-new-cluster", launch.start == Start::alone},
       {"heartbeat-interval", 100},
+      // A commit to the database holds up every read. The log has already made the writes durable.
+      {"backend-batch-interval", Duration(10s).count()},
       {"election-timeout", 1500},  // Five round trips of the longest path on Earth.
       {"pre-vote", true},
       // It would refuse a learner, which has no vote, until every voter has been up for 5 s.
