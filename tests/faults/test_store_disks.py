@@ -291,12 +291,18 @@ def test_two_controllers_resume_beside_one_whose_disk_hangs(leads):
     assert mesh.ctl("status --wait 60").code == 0
 
 
+def await_commit(database, text):
+    """etcd would mend damage to an unfinished commit from its log."""
+    require(until(lambda: text in database.read_bytes(), 20), f"{text} is not in the database")
+    time.sleep(3)
+
+
 def test_a_bad_bit_at_one_of_three_controllers_lifts_no_block():
     mesh = Mesh(THREE_ORIGINS, controllers=3).up()
     version = mesh.json("rules add drop 192.0.2.1")["version"]
     mesh.must("rules add drop 192.0.2.2")
     database, name = Path(f"state-{until(mesh.leader, 20)}/etcd/member/snap/db"), b"rules/log/%020d" % version
-    require(until(lambda: b"rules/log/%020d" % (version + 1) in database.read_bytes(), 20), "the versions are not in the database")
+    await_commit(database, b"rules/log/%020d" % (version + 1))
     mesh.kill(*mesh.nodes())
 
     database.write_bytes(database.read_bytes().replace(name, name.replace(b"log", b"lof")))
@@ -310,7 +316,7 @@ def test_a_bad_bit_at_a_running_leader_is_not_handed_on_by_a_rolling_restart():
     mesh.must("rules add --list partners-old drop 192.0.2.1")
     leader = until(mesh.leader, 20)
     database = Path(f"state-{leader}/etcd/member/snap/db")
-    require(until(lambda: b"partners-old" in database.read_bytes(), 20), "the list is not in the database")
+    await_commit(database, b"partners-old")
     mesh.signal_all(leader, signal.SIGSTOP)
     with database.open("r+b") as file:
         file.write(database.read_bytes().replace(b"partners-old", b"partners-olf"))
@@ -327,7 +333,7 @@ def test_a_lone_controller_with_a_bad_bit_goes_on_hold_and_can_be_restored_or_fo
     version = mesh.json("rules add drop 192.0.2.2")["version"]
     mesh.must("rules backup rules.txt")
     database = Path("state-c-1/etcd/member/snap/db")
-    require(until(lambda: b"rules/log/%020d" % version in database.read_bytes(), 20), "the versions are not in the database")
+    await_commit(database, b"rules/log/%020d" % version)
     mesh.kill("c-1")
     database.write_bytes(database.read_bytes().replace(b"partners-old", b"partners-olf"))
     mesh.start("c-1")

@@ -47,6 +47,20 @@ With two of three gateways killed and syncs delayed by 0.3 s, both ran side by s
 0.3.0 had no lapse in a run of 15 s or one of 30 s, with a median of 1.5 s left. Our first spaced run had none either, and we wrongly took that for a cure.
 tests/faults/test_slow_controllers.py keeps the bug open.
 
+**Commits to etcd's database caused the long lapses.** A commit takes two or three syncs, and etcd answers no read and no call for its status meanwhile.
+We waited 1 s for a status, took silence for a lost quorum, and gave up the lead. The test then fell below its bound of 80%.
+Each row is 12 runs of the test, or 6 in the fourth, side by side with as many of the code before it. They shared four cores and a busy disk, so compare only within a row.
+
+| Change | Time with a lease, before | After | Kept |
+| --- | --- | --- | --- |
+| A serving member waits 3 s for its status, as long as the others wait for a leader | 74 to 99%, and 7 leaders stepped down | 87 to 99%, and none did | Yes |
+| 16 reads in flight, not 4 | 65 to 100% | 75 to 100% | No |
+| The same, on a file system in memory | 86 to 99% | 84 to 100% | No |
+| etcd commits every 10 s, not every 0.1 s. Its log has already made the writes durable | 92 to 99% | 98 to 100% | Yes |
+| 16 reads in flight on top of that | 92 to 100% | 92 to 100% | No |
+
+I had expected more reads in flight to end the lapses, since none can begin while four are held up. They made no difference that I could measure. Short lapses remain.
+
 **Defragmenting** served only to get a file back under the quota. Doing it at the leader alone is not safe, since that may be deposed meanwhile, and doing it offline needs another program.
 So there is no quota. Old revisions go every 10 s and their pages are reused, so the file stays at its largest size, as it did below 8 GiB before. An alarm from an earlier release is still cleared.
 
