@@ -2,6 +2,7 @@
 import argparse
 import re
 import resource
+import ssl
 import statistics
 import struct
 import time
@@ -24,15 +25,15 @@ server { listen 443 ssl http2; ssl_certificate tls.pem; ssl_certificate_key tls.
 LOADS = {"HTTP/1.1": "--h1 -c 100 --rps 40", "HTTP/2": "-c 100 --rps 40", "HTTP/2, 10 streams": "-c 10 -m 10 --rps 400"}
 
 
-def cpu_seconds(pids):
+def cpu_seconds(pids: list[int]) -> float:
     return sum(int(task.read_text().split()[0]) for pid in pids for task in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
 
-def anonymous_bytes(pids):
+def anonymous_bytes(pids: list[int]) -> int:
     return sum(int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) << 10 for pid in pids)
 
 
-def microseconds(pids, address, load, requests):
+def microseconds(pids: list[int], address: str, load: str, requests: int) -> float:
     before = cpu_seconds(pids)
     text = sh(f"h2load {load} -n {requests} -d body -H 'authorization: Bearer 0123456789' https://{address}/pay", "client")
     spent = cpu_seconds(pids) - before
@@ -40,13 +41,13 @@ def microseconds(pids, address, load, requests):
     return spent / requests * 1e6
 
 
-def frame(kind, flags, stream, payload=b""):
+def frame(kind: int, flags: int, stream: int, payload: bytes = b"") -> bytes:
     return struct.pack(">IBI", len(payload) << 8 | kind, flags, stream) + payload
 
 
-def open_idle(address, protocol, count):
+def open_idle(address: str, protocol: str, count: int) -> object:
     """Each has had one answer."""
-    def some(_):
+    def some(_: int) -> list[ssl.SSLSocket]:
         context, sockets = tls_context(), []
         context.set_alpn_protocols([protocol])
         for _ in range(count // 4):
@@ -56,7 +57,7 @@ def open_idle(address, protocol, count):
             else:
                 sock.sendall(request_bytes("/", body=b"", method="GET"))
             while b"x" * 600 not in text:
-                text += require(sock.recv(4096), f"it closed after {text}")
+                text += require(sock.recv(4096), f"it closed after {text!r}")
             if protocol == "h2":
                 sock.sendall(frame(4, 1, 0))
             sockets.append(sock)
@@ -64,7 +65,7 @@ def open_idle(address, protocol, count):
     return together(some, range(4))
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--requests", type=int, default=20000, help="of each load in each round")
@@ -84,7 +85,7 @@ def main():
     Path("peer.conf").write_text(NGINX % ("peer", PROXY % "10.9.0.2"))
     master = spawn("peer", "nginx -p . -e stderr -c peer.conf", "router").pid
     worker = require(until(lambda: Path(f"/proc/{master}/task/{master}/children").read_text().split(), 10), "no nginx")
-    servers = {"gateway": (mesh.pids("a1"), SERVICE), "nginx": (worker, PEER)}
+    servers = {"gateway": (mesh.pids("a1"), SERVICE), "nginx": (list(map(int, worker)), PEER)}
 
     kept = []
     for name, (pids, address) in servers.items() if options.connections else ():
@@ -95,7 +96,7 @@ def main():
             time.sleep(3)
             print(f"{name}, {protocol}: an idle connection takes {(anonymous_bytes(pids) - before) / options.connections:.0f} B")
 
-    costs = {(name, load): [] for name in servers for load in LOADS}
+    costs: dict[tuple[str, str], list[float]] = {(name, load): [] for name in servers for load in LOADS}
     for _ in range(options.rounds + 1):
         for (name, load), results in costs.items():
             results.append(microseconds(*servers[name], LOADS[load], options.requests))
@@ -106,7 +107,7 @@ def main():
 
     for name, (_, address) in servers.items():
         text = sh(f"h2load -c 1 -m 100 -n {options.requests} -d body https://{address}/pay", "client")
-        print(f"{name}, one connection:", re.search(r"[\d.]+ req/s", text)[0], "and", re.search(r"status codes: (.*)", text)[1])
+        print(f"{name}, one connection:", re.findall(r"[\d.]+ req/s", text)[0], "and", re.findall(r"status codes: (.*)", text)[0])
 
 
 if __name__ == "__main__":

@@ -4,6 +4,6 @@
 
 **Cause.** The old flow stayed open. Two gateways' cookies lie 134 MB apart, so the old one's became the nearest, and its gateway dropped the packets as strays.
 
-**Fix.** [Both gateways get the packets, and the one that the client no longer answers ends its flow](../../decisions/ledger/rival-claims.md).
+**Fix.** [Both gateways get the packets, and the one that the client no longer answers ends its flow](../../decisions/flows/rival-claims.md).
 
 **Tests.** `OldFlows.AtAnotherGatewayTakeNoSegmentAway` and `OldFlows.AtAnotherGatewayEndSoThatTheNewOneCanBeReset`.

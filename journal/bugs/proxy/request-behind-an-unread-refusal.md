@@ -1,6 +1,6 @@
 # A request runs behind a refusal that its client never read
 
-**Open.** It is what remains of [the holes that the lab found](../../decisions/steering/drains-and-holes.md).
+**Open.** It is what remains of [the holes that the lab found](../../decisions/proxy/drains-and-holes.md).
 
 **Cause.** A client's kernel acknowledges a refusal whether or not the client reads it. So a request that is pipelined late looks like one that is sent in answer to the refusal.
 

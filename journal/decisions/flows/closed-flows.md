@@ -1,6 +1,6 @@
 # Closed flows in a crowded table
 
-Which flows give way, and from what fullness, is superseded by [the merge](merging-flows.md).
+Which flows give way, and from what fullness, is superseded by [the merge](../project/merging-the-two-lines.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Nudging without asking first
 
-The deadline of 4.1 s, the rule for trickles and the changes to the checks are superseded by [survival before the reset](survival-before-the-reset.md). [The merge](merging-flows.md) kept the nudges, and narrowed who gets them.
+The deadline of 4.1 s, the rule for trickles and the changes to the checks are superseded by [survival before the reset](survival-before-the-reset.md). [The merge](../project/merging-the-two-lines.md) kept the nudges, and narrowed who gets them.
 
 ## The problem
 

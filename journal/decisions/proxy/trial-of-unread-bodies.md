@@ -1,6 +1,6 @@
 # A server must pass a trial before a connection is reused after a body
 
-Supersedes the fix in [bug-unread-body-spoils-the-next-request.md](../../bugs/proxy/unread-body-spoils-the-next-request.md).
+Supersedes the fix in [unread-body-spoils-the-next-request.md](../../bugs/proxy/unread-body-spoils-the-next-request.md).
 
 **Problem.** Release 0.3.0 guessed from the status and the `Server` field whether a body might have been left on a connection. A renamed `http.server` whose handler said 200
 without reading took the body `GET /other HTTP/1.1\r\nX: ` for the start of the next request. A payment got the 200 of `/other`, never ran, and had that stored.

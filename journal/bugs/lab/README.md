@@ -1,0 +1,9 @@
+# The lab and the tests: bugs
+
+In these the fault lay in a test, a judge or a scenario.
+
+- [The dashboard's test could finish before a site had reported twice](dashboard-test-outruns-reports.md)
+- [A test measured a folder that was being written](disk-use-test-races-its-jobs.md)
+- [The judge timed a request that had not arrived](judge-misses-a-joined-segment.md)
+- [A flaky test: a stopped application answered](stopped-test-server-loses-its-port.md)
+- [Three shipped scenarios break promise 5](timeouts-in-three-scenarios.md)

@@ -1,0 +1,96 @@
+# The retry ledger: bugs
+
+Most of these came from taking silence for proof: an empty or old disk, a changed setting or an incomplete export seemed to show that a payment had never run. Redirects that share one key caused many of the rest.
+
+- [An old export freed a charged key where payments are answered with 303](303-dates-no-export.md)
+- [Going down to one seat lost stored answers](answers-lost-on-shrinking.md)
+- [Answers that came after a change of voters were lost](answers-lost-on-voter-change.md)
+- [The controller waived the promise by itself](automatic-waiver.md)
+- [Repeats of large answers aborted the gateways](big-replays-crash-voters.md)
+- [Blank keepers vouched for a snapshot](blank-keepers-vouch-for-a-snapshot.md)
+- [A chain of redirects advised a new key after it had paid](chain-advises-a-new-key.md)
+- [A chain of redirects that crosses a change of account gets 422](chain-crosses-a-change-of-account.md) (partly superseded)
+- [A chain of redirects that led back ran twice once its first answer had expired](chain-runs-twice-as-it-expires.md)
+- [A changed retry of a redirected request ran again](changed-retry-follows-a-redirect.md) (partly superseded)
+- [Adding or removing `client_ca` forgot every key](client-ca-forgets-keys.md)
+- [A fresh copy of an export from just before a loss freed a charged key](copied-export-frees-charged-key.md)
+- [Keys that an export had cut short or encoded were freed](cut-or-encoded-keys-freed.md)
+- [One bad bit made the last copy of the ledger discard itself](damage-after-shrinking.md)
+- [One damaged answer stopped a lone gateway](damaged-answer-stops-lone-gateway.md)
+- [One bad bit in a node's cached roster reached the whole mesh](damaged-roster-is-believed.md)
+- [A payment that ran before a declining status ran again](declining-statuses.md) (partly superseded)
+- [A gateway without answers refused keys at each change of voters](doubt-at-each-change-of-voters.md)
+- [A draining gateway would not vote, even to make a majority](draining-gateway-gives-up-vote.md)
+- [With the operator's clock ahead, an old export freed a charged payment](export-dated-by-another-clock.md)
+- [An export that lacked a path freed its keys](export-lacks-a-path-with-ids.md)
+- [An export that lacked an origin freed that origin's payments](export-lacks-an-origin.md)
+- [An export that was made while a request ran freed it](export-made-while-running.md)
+- [An old export that had only lost keys freed a charged one](export-of-lost-keys-hides-its-age.md)
+- [A renamed service's export freed keys of the one that took its name](export-of-renamed-service.md)
+- [One service's export freed another's requests](export-stands-for-two-services.md)
+- [Damaged stores of 0.1.0 were imported as if they had no keys](failed-imports-forget-keys.md)
+- [The follower of a redirect that was not stored was told to use a new key](follower-of-an-unstored-redirect-gets-422.md)
+- [The retry of a paid request was told to use a new key](follower-told-to-use-a-new-key.md) (partly superseded)
+- [A `former_` line could go too soon after a move or an upgrade](former-line-goes-too-soon.md)
+- [`show` and `resolve` ignored a former scope](former-name-hides-keys.md)
+- [`former_name` turned `repeat_lost` off](former-name-stops-repeat-lost.md)
+- [A full ledger disk never recovered](full-disk-never-recovers.md)
+- [A `ledger.key` that was replaced during the upgrade ran every paid key again](key-replaced-in-the-upgrade.md) (partly superseded)
+- [Putting a header first in `key_headers` forgot the keys](key-settings-forget-payments.md)
+- [The repeat of a request whose answer was over 1 MiB gets 409](large-answer-is-not-replayed.md)
+- [A repeat's large 409 or 5xx marked its key done](large-error-marks-repeat-done.md)
+- [Shrinking to one voter dropped the only good copies of answers](last-voter-lacks-answers.md)
+- [Without a majority, a keyed request was refused only after 3 s](late-refusal-without-a-majority.md)
+- [A `resolve` that was read late freed a later attempt](late-resolve-frees-a-later-attempt.md)
+- [A ledger command failed while payments ran](ledger-command-trusts-an-old-report.md)
+- [`ledger.key` stayed in a profile whose name got another role](ledger-key-stays-in-profile.md)
+- [Clients that resolved a `Location` otherwise than libcurl got 422](location-is-resolved-otherwise.md)
+- [A lone gateway on a snapshot of its disk ran keys twice](lone-gateway-on-a-snapshot.md) (partly superseded)
+- [Replacing the only gateway in one edit stops keyed requests](lone-gateway-replaced-in-one-edit.md)
+- [A look-alike stood for the last success, and a charged key was freed](look-alike-stands-for-the-last-success.md)
+- [One of several voters never took back the answers that it had lost](lost-answers-stay-lost.md)
+- [An export freed a payment whose end the asked gateway had missed](missed-loss-frees-running-payment.md)
+- [A moved gateway repeated lost requests at its new origin](moved-gateway-repeats-at-other-origin.md)
+- [A wholly new set of nodes ran every key again](new-nodes-forget-keys.md)
+- [A key could be freed while its gateway might still send it](not-run-beside-a-frozen-gateway.md)
+- [A voter that returned after a retention brought finished payments back as lost](old-claims-return.md)
+- [A copy of an old export, or a short one without an origin, freed charged keys](old-export-frees-charged-keys.md)
+- [Two accounts' requests of 0.1.0 were resolved as one](old-keys-taken-for-twins.md)
+- [A keyed PUT could not follow a 301 or 302](put-cannot-follow-a-302.md)
+- [With quoted keys, a true export freed nothing](quoted-keys-date-no-export.md)
+- [A key raced from three origins was refused at all three](raced-key-all-refused.md)
+- [Under a `former_` line the recipe freed everything](recipe-fails-under-former-name.md)
+- [The recipe freed charged payments that were lost under 0.1.0](recipe-frees-keys-of-old-release.md)
+- [The recipe for lost outcomes freed charged payments whose keys it misread](recipe-misreads-exports.md)
+- [One merchant's row resolved another's key](recipe-takes-other-merchants-key.md)
+- [A payment behind a redirect ran again before its retention had passed](redirect-expires-before-its-follower.md)
+- [Redirects that lead back to an earlier URL](redirects-that-lead-back.md)
+- [`init` missed a rename when another service took the name](rename-passes-init.md)
+- [A repeat made an answered key look lost](repeat-loses-an-answered-key.md)
+- [`repeat_lost` ran another request under a lost key](repeat-lost-runs-other-requests.md)
+- [An application's "in progress" became a payment's answer](repeat-lost-stores-in-progress.md)
+- [An answer with 200 fields could not be replayed](replay-of-200-fields.md)
+- [A replay with trailers was framed twice](replay-with-trailers-framed-twice.md)
+- [Replays escaped the worker's limit on memory](replays-escape-memory-limit.md)
+- [Two things that `resolve KEY not-run` did not know](resolve-knows-too-little.md)
+- [`resolve` changed bytes that are not UTF-8](resolve-mangles-bytes.md)
+- [`resolve done` exited 0 and changed nothing](resolve-says-yes-and-does-nothing.md)
+- [A client that had paid behind a redirect, and started again, was told to use a new key](restart-behind-a-redirect-gets-422.md) (partly superseded)
+- [With one controller down, restarting a second ended the store](restart-removes-own-vote.md)
+- [A gateway brought back the roster of a lost store](roster-without-term.md)
+- [A running payment was called lost](running-payment-called-lost.md)
+- [A second rename within the retention passed `init`](second-rename-passes-init.md)
+- [`ledger show` called a paid key unused](show-calls-a-typed-key-unused.md)
+- [A very slow voter was worse than a dead one](slow-voter-returns-to-its-seat.md)
+- [Keys that a spreadsheet had rewritten were freed](spreadsheet-rewrites-keys.md)
+- [A gateway that was cut off replayed an error that had been set aside](stale-error-replayed.md)
+- [An old list freed a later attempt](stale-lost-list-frees-later-attempt.md)
+- [A clean stop threw away answers that no voter had](stop-throws-answers-away.md)
+- [An application's death in mid-upload freed the key](streamed-batch-runs-twice.md)
+- [An answer from `resolve` was replayed to another long request](supplied-answer-goes-to-another-body.md)
+- [A new mesh refused all keys because a gateway's disk had served a trial](trial-disk-stops-a-new-mesh.md)
+- [A range whose two voters stopped together waited for both](two-voters-stop-together.md)
+- [Keys that were claimed and never sent stay lost after a power cut](unsent-keys-after-a-power-cut.md)
+- [A second restart forgot the unsent keys](unsent-keys-lost-by-second-restart.md)
+- [An account header that the gateway removes was accepted](upgrade-drops-account-header.md)
+- [A gateway with another mesh's disk stopped the ledger](used-disk-stops-the-ledger.md)

@@ -1,0 +1,34 @@
+# Commands, status and alerts: bugs
+
+A command, a check or an alert said that all was well when it was not, or accepted a config that could not run.
+
+- [An `undrain` ran a second time, after a later `drain`](abandoned-call-runs-late.md)
+- [A critical alert after a moment's refusals, and "no room" for one greedy address](alarms-without-an-outage.md)
+- [One controller's death blinds every alert, and fires a false one](alerts-die-with-one-controller.md)
+- [The alerts missed a controller that was cut off, and were slow to tell of a hold](alerts-miss-a-cut-off-controller.md)
+- [No critical alert when every site is dead, disks are full, or a gateway has no sockets](alerts-miss-outages.md)
+- [The API closed without an answer on bad input](api-closes-without-a-word.md)
+- [A JSON body within the limit froze a daemon](big-json-freezes-daemon.md)
+- [`check` misjudges some access logs](check-misjudges-logs.md)
+- [`check` fails every file on a machine without D-Bus](check-needs-dbus.md)
+- [`check` passes, and the gateway cannot start](check-passes-and-start-fails.md)
+- [After a clock had gone back, an old disk was believed](clock-jump-skips-the-check.md)
+- [The dashboard says "Calm", and `status` "open", while clients are refused](dashboard-says-calm.md)
+- [A controller that thawed ran a call whose caller had given up](frozen-controller-runs-a-call-late.md)
+- [A gateway full of pools reset a third of all requests, and `status` said "open"](full-gateway-raises-no-alert.md)
+- [`init` handed out a malformed `ledger.key`](init-copies-a-malformed-key.md)
+- [`init` accepted more than a site's filter holds](init-passes-what-no-site-can-run.md)
+- [`init` failed on a pipe, and `undo 010` undid version 8](init-reads-a-pipe-twice.md)
+- [After an upgrade, init refused the very change that the changelog asks for](init-refuses-its-own-record.md)
+- [init asked for a line that it then refused](init-refuses-its-own-remedy.md)
+- [`init` made a new `ledger.key` without a word](init-remakes-ledger-key.md)
+- [A gateway stood aside for five minutes after a wrong file was put right](notice-outlasts-a-wrong-file.md)
+- [The kernel's killing one child for memory stops the whole node](one-oom-kill-stops-the-node.md)
+- [A command reports success although its output is lost](output-lost-with-success.md)
+- [A purge deletes files that are only mounted in its folders](purge-enters-mounts.md)
+- [A purge leaves the keys, and leaves the unit enabled](purge-leaves-keys.md)
+- [A gateway that was removed before it was stopped refused requests and stranded keys](removed-gateway-is-cut-off.md)
+- [`status` believed a controller that was cut off](status-believes-cut-off-controller.md)
+- [systemd killed a long drain](systemd-kills-long-drain.md)
+- [`status --wait` passed while a change of voters was held back](wait-passes-a-held-back-change.md)
+- [Stopping a unit deleted the runtime directory](wrong-unit-darkens-site.md)

@@ -1,0 +1,22 @@
+# Sites and BGP: bugs
+
+The usual cause is a site that went on announcing after it had lost something that it needs in order to serve.
+
+- [An interface's alias in Latin-1 kept a site from starting](alias-stops-a-site.md)
+- [A site whose backhaul went down sent the gateways' addresses to its transit](backhaul-down-leaks-gateway.md) (partly superseded)
+- [Losing the backhaul in a handover was a black hole for 20 s](cut-off-in-handover-black-hole.md)
+- [A failed reload left a black hole](failed-reload-black-hole.md)
+- [A site announced on after its filter was taken off](filter-removed-black-hole.md)
+- [BIRD and its keeper, frozen together, were never replaced](frozen-bird-and-keeper.md)
+- [The guard for live clients missed rules with conditions](guard-misses-conditions.md)
+- [A site that missed a new knock key became a black hole](missed-knock-key-black-hole.md)
+- [A site stayed dark once its backhaul address was on another interface](moved-backhaul-address-darkens-site.md)
+- [A replayed first handshake packet drew an answer](replayed-hello-is-answered.md)
+- [A restart killed a site whose password file was unreadable](restart-dies-on-password.md)
+- [A restart left the filter on a link that was taken out](restart-leaves-filter.md)
+- [Signals in a handover killed a site or cut its farewell short](signals-in-a-handover.md)
+- [A site that was cut off with the controller kept its route](site-with-controller-is-black-hole.md)
+- [A stalled disk and any order took a site dark](stalled-disk-darkens-site.md)
+- [A site that lost every gateway in a handover announced on](stranded-understudy-black-hole.md)
+- [Strangers could reach a site's socket for the mesh](strangers-reach-the-mesh-socket.md)
+- [Members' load counted for a route server that had no route](two-route-servers.md)

@@ -1,0 +1,37 @@
+# Steering: bugs
+
+A new leader or an old disk forgot drains, pins and penalties, or the planner trusted measurements that had stopped coming.
+
+- [No route was left while the planner only advised](black-hole-while-the-planner-rests.md)
+- [Clean load that grew during a flood kept the posture away](clean-growth-keeps-posture-away.md)
+- [A damaged AS map was accepted](damaged-map-accepted.md)
+- [A drain beside a stopping site took the last route](drain-beside-stopping-site.md)
+- [A change of neighbours lifted a drain](drain-lifted-by-neighbour-change.md)
+- [A drain was forgotten with the controllers' disks](drain-lost-with-the-store.md)
+- [Any drain passed while no transit was sure](drain-passes-while-no-transit-is-sure.md)
+- [A drain straight after another site's SIGTERM took the last route](drain-straight-after-sigterm.md)
+- [A graceful withdrawal got the route damped](graceful-shutdown-passes-damping.md)
+- [Sites were held back although that helped nobody](held-back-sites-stay-dark.md)
+- [An import replaced the later pin of a site that was down](import-replaces-a-later-pin.md)
+- [A leader that reloaded let a held-back site announce](leader-forgets-held-back-sites.md)
+- [A new site or link began with a withdrawal's penalty](new-site-cannot-be-relieved.md)
+- [A flood that began in a long handover was not seen](no-load-in-a-handover.md)
+- [A store from an old disk drained every site](old-disk-drains-every-site.md)
+- [An export of 0.2.0 replaced the later pin of a site that was down](old-export-replaces-a-later-pin.md)
+- [A site obeyed the leader of a store that had been replaced](orders-without-term.md)
+- [A new leader forgot the penalties of failures](penalties-lost-with-leader.md)
+- [A pin hid a drain that the store had lost](pin-hides-a-lost-drain.md)
+- [Pins got a route damped](pins-get-a-route-damped.md)
+- [Retiring a drained site spoiled the plan's backup](plan-backup-refused-after-retiring.md)
+- [`steering import` ignores unknown keys](plan-ignores-unknown-keys.md)
+- [Without sFlow the planner stopped planning after four minutes](planner-goes-deaf-without-sflow.md)
+- [The posture did not come back after an overload that was no flood](posture-not-restored-after-failure.md)
+- [A new leader forgot when the posture was restored](reload-forgets-the-restore.md)
+- [A site's restart was booked as a flap](restart-counts-as-flap.md)
+- [The posture came back into a flood that was still there](restore-under-flood-strands-link.md)
+- [With sFlow every 20 s, a flood was seen 20 s late](sflow-blinds-planner.md)
+- [sFlow from an IPv6 neighbour, or from an agent without an address, was not heard](sflow-unheard.md)
+- [A flood of small frames was never seen as an overload](small-frames-never-overload.md)
+- [A leader with an older config erased a drain](stale-leader-lifts-drain.md)
+- [An undrain did not bring back a link that the leader did not know](undrain-misses-unknown-link.md)
+- [On busy cores the worst 5 s use under 95% of the cap](worst-five-seconds-under-95.md)
