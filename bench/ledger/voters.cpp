@@ -28,8 +28,16 @@ struct Seat {
       : node(config::Role::gateway, directories),
         voter(node.lanes().open_lane(mesh::kVoterLane), directories.state / "ledger", false,
               {from_seconds(load.retention_s), from_seconds(load.answer_retention_s)},
-              {.on_roster = [](const Roster&) {}, .on_reach = [](const Letters&) {}}, Roster()) {}
+              {.on_roster = [](const Roster&) {}, .on_reach = [this](Letters held) { release(held); }},
+              Roster()) {}
   ~Seat() { node.stop(); }
+
+  /// A lone voter's replies wait for a receipt. Those of a mesh with several origins do not.
+  void release(Letters& held) {
+    for (Letter& letter : held) {
+      if (unwrap(letter.bytes)->kind == Kind::reply) voter.release(std::move(letter));
+    }
+  }
 
   node::Node node;
   VoterLane voter;
