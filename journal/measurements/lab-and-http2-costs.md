@@ -49,7 +49,7 @@ applications on 6 and sites on 12. It leaves out the network, and requires that 
 
 ## HTTP/2 beside nginx
 
-`bench/http2/run` has h2load post 200 bytes over TLS, without keys, and get 600 back from nginx under `expect_continue`. The figures are medians of five rounds on three shared cores of an AMD EPYC, with their ranges.
+`bench/features/run http2` has h2load post 200 bytes over TLS, without keys, and get 600 back from nginx under `expect_continue`. The figures are medians of five rounds on three shared cores of an AMD EPYC, with their ranges.
 
 | | A gateway, with its end of the tunnel | nginx 1.22 as a proxy |
 | --- | --- | --- |

@@ -15,7 +15,7 @@ Each stream runs the same `Exchange` as a request of HTTP/1.1, on a fiber of its
 | An allocator that packs or compresses the session | Not built | | It depends on the library's layout, and cannot cross an upgrade either |
 | Our own framing | A probe's: 48 bytes | | A hand-written protocol |
 
-The figures are from `bench/http2/run` on a machine with a load of about 60, so they do not separate the first two in CPU. HTTP/1.1 takes 1.9 KB. In a profile, nghttp2 takes 9% of the gateway's time and its allocations about 3%. For the first row, the freeing in `H2Connection::advance` was turned off.
+The figures are from `bench/features/run http2` on a machine with a load of about 60, so they do not separate the first two in CPU. HTTP/1.1 takes 1.9 KB. In a profile, nghttp2 takes 9% of the gateway's time and its allocations about 3%. For the first row, the freeing in `H2Connection::advance` was turned off.
 
 With no HPACK table and no stream, a session's state is its last stream id, two windows and two settings. nghttp2 has no way to be given those, so `dormant.cpp` leads a new session through a made-up conversation.
 

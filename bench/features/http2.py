@@ -12,6 +12,7 @@ from rig.client import Client, request_bytes, tls_context
 from rig.mesh import Mesh, Service
 from rig.network import PLAIN_WIRE, SERVICE
 from rig.shell import require, sh, spawn, together, until
+from traffic import cpu_seconds
 
 PEER = "198.51.100.1"  # the router, which is as near to the clients as nginx can be
 NGINX = """daemon off; pid %s.pid; worker_processes 1; worker_rlimit_nofile 19000; events { worker_connections 19000; }
@@ -23,10 +24,6 @@ server { listen 443 ssl http2; ssl_certificate tls.pem; ssl_certificate_key tls.
   location / { proxy_pass http://app; proxy_http_version 1.1; proxy_set_header Connection ""; } }"""
 # In the first two, each request finds its connection idle, and so has a session rebuilt.
 LOADS = {"HTTP/1.1": "--h1 -c 100 --rps 40", "HTTP/2": "-c 100 --rps 40", "HTTP/2, 10 streams": "-c 10 -m 10 --rps 400"}
-
-
-def cpu_seconds(pids: list[int]) -> float:
-    return sum(int(task.read_text().split()[0]) for pid in pids for task in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
 
 
 def anonymous_bytes(pids: list[int]) -> int:
@@ -72,7 +69,6 @@ def main() -> None:
     parser.add_argument("--connections", type=int, default=4000, help="idle ones of each version")
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    sh("mount -t tmpfs tmpfs /run; ip link set lo up")
 
     mesh = Mesh(services=[Service(port=443, tls="tls")], own_applications=True, cap=100000,
                 extra="[gateway]\nworkers = 1\n[gateway.service.payments]\nhttp2 = true\nexpect_continue = true\n")
