@@ -16,7 +16,7 @@ CleanQueue::CleanQueue(int ring, const Tables& tables, const Uplinks& uplinks)
 void CleanQueue::read(const Dataplane::PacketHandler& handler) {
   handler_ = &handler;
   packets_read_ = packets_delivered_ = 0;
-  total_wait_ = {};
+  totals_ = {};
   shortest_wait_ = Duration::max();
   // Drops cost next to nothing. If they counted, a thread that had fallen behind might never reach a fresh
   // packet.
@@ -27,7 +27,7 @@ void CleanQueue::read(const Dataplane::PacketHandler& handler) {
   }
   const std::scoped_lock lock(strain_mutex_);
   strain_.note(shortest_wait_, packets_read_);
-  strain_.note_total(total_wait_);
+  strain_.note_totals(totals_);
   is_short_of_cpu_ = strain_.is_short_of_cpu();
 }
 
@@ -55,8 +55,11 @@ void CleanQueue::deliver(const Record& record, ByteView frame) {
   const Duration waited = now.time_since_epoch() - std::chrono::nanoseconds(record.time_ns);
   ++packets_read_;
   shortest_wait_ = std::min(shortest_wait_, waited - kClockLag);
-  total_wait_ += waited;
-  if (!tables_.is_serving(now) || is_too_late(frame.subspan(record.ip_offset), waited)) {
+  const bool is_late = is_too_late(frame.subspan(record.ip_offset), waited);
+  totals_.wait += waited;
+  totals_.handshakes += record.verdict == Verdict::handshake ? 1 : 0;
+  totals_.late += is_late ? 1 : 0;
+  if (is_late || !tables_.is_serving(now)) {
     ++stale_packets_;
     return;
   }

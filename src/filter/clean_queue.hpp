@@ -42,7 +42,7 @@ class CleanQueue {
   size_t packets_read_ = 0;
   size_t packets_delivered_ = 0;
   Duration shortest_wait_{};
-  Duration total_wait_{};
+  Strain::Totals totals_;
   bool is_short_of_cpu_ = false;
   std::atomic<std::uint64_t> stale_packets_ = 0;
   mutable std::mutex strain_mutex_;

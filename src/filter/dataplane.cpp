@@ -30,7 +30,10 @@ Dataplane::Parts::Parts(Loop& loop, const TableSizes& sizes, const Queues& sprea
                  [this](Instant now) {
                    vouch(now);
                    uint32_t halvings = 0;
-                   for (CleanQueue& queue : queues) halvings = std::max(halvings, queue.tick(now));
+                   for (size_t queue = 0; queue < queues.size(); ++queue) {
+                     halvings = std::max(halvings, queues[queue].tick(now));
+                     tables.refuse_syns(queue, 1 - queues[queue].strain().opening());
+                   }
                    tables.halve_source_limit(halvings);
                    watcher.tick(now);
                  }),
@@ -164,7 +167,7 @@ void Dataplane::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys>
 void Dataplane::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share,
                           std::span<const Door> for_regulars) {
   const std::scoped_lock lock(parts_->flows_mutex);
-  parts_->tables.set_doors(service, doors, refused_share, for_regulars, ration().value_or(1));
+  parts_->tables.set_doors(service, doors, refused_share, for_regulars);
 }
 
 void Dataplane::set_regulars(std::span<const Prefix> regulars) {
@@ -186,13 +189,16 @@ std::unique_ptr<ReadWatch> Dataplane::on_packet(size_t queue, Loop& loop, Packet
       [&source = parts_->queues[queue], handler = std::move(handler)] { source.read(handler); });
 }
 
-std::optional<double> Dataplane::ration() const {
-  std::optional<double> least;
+CpuShortage Dataplane::cpu_shortage() const {
+  const auto queues = static_cast<double>(queue_count());  // Each gets as many flows.
+  CpuShortage shortage;
   for (const CleanQueue& queue : parts_->queues) {
-    if (const Strain strain = queue.strain(); strain.is_short_of_cpu())
-      least = std::min(least.value_or(1), strain.opening());
+    const Strain strain = queue.strain();
+    shortage.is_short = shortage.is_short || strain.is_short_of_cpu();
+    shortage.refused_share += (1 - strain.opening()) / queues;
+    shortage.late_share += strain.late_share() / queues;
   }
-  return least;
+  return shortage;
 }
 
 std::vector<LinkCounters> Dataplane::counters() const {

@@ -50,6 +50,12 @@ struct Speaker {
   packet::Mac mac{};
 };
 
+struct CpuShortage {
+  bool is_short = false;     ///< Some forwarding thread is.
+  double refused_share = 0;  ///< Of SYNs.
+  double late_share = 0;     ///< Of clean packets: those dropped for having waited.
+};
+
 class Dataplane {
  public:
   using PacketHandler = std::function<void(const CleanPacket&, Instant now)>;
@@ -126,8 +132,7 @@ class Dataplane {
   /// arrival. Packets that waited through a pause, or until the gate had closed, are dropped instead.
   [[nodiscard]] std::unique_ptr<ReadWatch> on_packet(size_t queue, Loop& loop, PacketHandler handler);
 
-  /// While the site is short of CPU, the share of SYNs that it has time for. set_doors() applies it.
-  [[nodiscard]] std::optional<double> ration() const;
+  [[nodiscard]] CpuShortage cpu_shortage() const;
 
   /// By LinkIndex, so there is one more than there are neighbours.
   [[nodiscard]] std::vector<LinkCounters> counters() const;

@@ -159,7 +159,7 @@ void Dataplane::publish(node::Node& node) {
     metrics.counter("filter_stale_packets_total", "Clean packets dropped because they waited too long.",
                     stale_packets);
     metrics.gauge("filter_cpu_refused_share", "The share of SYNs that the site refuses for lack of CPU.",
-                  1 - ration().value_or(1));
+                  cpu_shortage().refused_share);
     metrics.gauge("filter_source_limit_halvings",
                   "How often the limit on each source is halved to spare the daemon.",
                   parts.tables.state().source_halvings);

@@ -1,10 +1,11 @@
 // When more clean packets arrive than the daemon can carry, a full queue would drop every client's alike. So
 // while the queue stands, the limit on each source is halved again and again, and only heavy senders lose.
-// If packets still wait, the site is short of CPU. It then refuses SYNs, and leaves late data for TCP to
-// repeat.
+// If packets still wait, their thread is short of CPU. It then leaves late data for TCP to repeat, and
+// refuses SYNs: as large a share as it drops of packets, and more only while handshakes are much of its work.
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <utility>
 
@@ -24,8 +25,15 @@ class Strain {
     shortest_wait_ = std::min(shortest_wait_, waited);
   }
 
-  /// The sum of those packets' waits.
-  void note_total(Duration waited) { total_wait_ += waited; }
+  /// Sums over those packets.
+  struct Totals {
+    Duration wait{};
+    std::uint64_t handshakes = 0;
+    std::uint64_t late = 0;  ///< Dropped for having waited.
+  };
+  void note_totals(const Totals& more) {
+    totals_ = {totals_.wait + more.wait, totals_.handshakes + more.handshakes, totals_.late + more.late};
+  }
 
   /// Call ten times a second. Returns how many times to halve the limit.
   std::uint32_t tick(Instant now) {
@@ -48,24 +56,37 @@ class Strain {
   }
 
   [[nodiscard]] bool is_short_of_cpu() const { return valve_.is_engaged(); }
+  /// The share of packets that it drops for that reason.
+  [[nodiscard]] double late_share() const { return is_short_of_cpu() ? late_share_ : 0; }
   /// The share of SYNs to answer.
-  [[nodiscard]] double opening() const { return valve_.opening(); }
+  [[nodiscard]] double opening() const { return std::min(valve_.opening(), 1 - late_share()); }
 
  private:
   void ration(std::uint64_t packets, bool may_be_one_sender) {
-    const Duration total = std::exchange(total_wait_, {});
+    const Totals totals = std::exchange(totals_, {});
+    const auto follow = [packets](double& share, std::uint64_t count) {
+      share = std::lerp(share, static_cast<double>(count) / std::max(1.0, static_cast<double>(packets)),
+                        kWeightOfATick);
+    };
+    follow(handshake_share_, totals.handshakes);
+    follow(late_share_, totals.late);
     // So few are not what keeps the thread busy, and to refuse them would gain nothing.
     const Duration mean =
-        packets < kFewestToRation ? Duration() : total / static_cast<Duration::rep>(packets);
+        packets < kFewestToRation ? Duration() : totals.wait / static_cast<Duration::rep>(packets);
     late_ticks_ = mean > kLate ? late_ticks_ + 1 : 0;
-    if (late_ticks_ >= kTicksToRation && !may_be_one_sender) valve_.engage();
-    valve_.update(to_seconds(mean) / to_seconds(kLate / 2), kTickPeriod);
+    const double pressure = to_seconds(mean) / to_seconds(kLate / 2);
+    if (is_short_of_cpu() ? pressure > 1 : late_ticks_ >= kTicksToRation && !may_be_one_sender)
+      valve_.engage();
+    valve_.update(std::min(pressure, handshake_share_ / kHarmlessHandshakeShare), kTickPeriod);
   }
 
   static constexpr Duration kTickPeriod = 100ms;
   static constexpr Duration kLongestTurn = 1s;
   static constexpr std::uint64_t kFewestToRation = 20;
   static constexpr int kTicksToRation = 3;
+  static constexpr double kWeightOfATick = 0.25;
+  /// Of all packets. To refuse so few handshakes would shut newcomers out and relieve nobody.
+  static constexpr double kHarmlessHandshakeShare = 0.04;
   static constexpr std::uint64_t kFewestPackets = 1000;
   static constexpr Duration kStandingWait = 10ms;
   static constexpr Duration kRelaxPeriod = 2s;
@@ -74,7 +95,9 @@ class Strain {
   Duration shortest_wait_ = Duration::max();
   std::uint32_t halvings_ = 0;
   Instant relax_at_;
-  Duration total_wait_{};
+  Totals totals_;
+  double handshake_share_ = 0;
+  double late_share_ = 0;
   Instant last_read_;
   int late_ticks_ = 0;
   Valve valve_;

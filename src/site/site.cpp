@@ -92,7 +92,8 @@ class Site {
                 },
             .share = [this](size_t machines) { carrier_.dataplane().share_limits(machines); },
             .filter = std::bind_front(&announce::Announcer::set_filters, &announcer_),
-            .lacking = [this](size_t link) { return announcer_.sessions()[link].lacking; }};
+            .lacking = [this](size_t link) { return announcer_.sessions()[link].lacking; },
+            .late_share = [this] { return carrier_.dataplane().cpu_shortage().late_share; }};
   }
 
   /// Until when the process that has the traffic can serve. A successor does not know that at first.
@@ -131,7 +132,7 @@ class Site {
   }
 
   void tell_of_shortage() {
-    const bool is_short = carrier_.dataplane().ration().has_value();
+    const bool is_short = carrier_.dataplane().cpu_shortage().is_short;
     if (is_short) carrier_.tunnels().tell_of_shortage();
     if (std::exchange(is_short_of_cpu_, is_short) != is_short)
       spdlog::info(is_short ? "short of CPU: refusing some SYNs" : "no longer short of CPU");

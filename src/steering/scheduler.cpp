@@ -155,6 +155,7 @@ void Scheduler::gather_evidence(Instant now) {
     for (const LinkLoad& load : heard_[site].report.loads)
       sample.links.push_back(is_alive(site, now) ? load : LinkLoad{});
   }
+  sample.clean_capacities_bps = shortages_.record(sample, *layout_);
   overloaded_for_ = sample.overloads(*layout_) ? overloaded_for_ + 1 : 0;
   if (overloaded_for_ > 0) state_.overloaded_at = now;
   arriving_ = std::move(sample);

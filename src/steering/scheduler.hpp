@@ -7,6 +7,7 @@
 //                                      └── restore baseline ─┘ after a hold-down that doubles on relapse
 #pragma once
 
+#include "steering/evidence/shortages.hpp"
 #include "steering/state.hpp"
 
 namespace seawall::steering {
@@ -144,6 +145,7 @@ class Scheduler {
   Instant started_;
   std::vector<Heard> heard_;  // By site.
   std::vector<Arrivals> arrivals_;
+  Shortages shortages_;
   LoadSample arriving_;
   LoadLog loads_;  // As they would be without upstream filters.
   FilterPlanner filter_planner_;

@@ -91,6 +91,27 @@ TEST_P(Answers, FollowTheDoorsWeights) {
                                              testing::Pair(kDoorShut, near(0.2))));
 }
 
+TEST_P(Answers, AreResetsOnlyForTheQueueWhoseThreadIsShortOfCpu) {
+  const Queues queues = rig.tables().state().queues = {.seed = 7, .count = 4};
+  rig.tables().refuse_syns(2, 1);
+  for (packet::Flow flow : {kFlow, kFlow6}) {
+    int refused = 0;
+    for (flow.client_port = 2000; flow.client_port < 2040; ++flow.client_port) {
+      const bool is_short = packet::range_of(packet::hash_flow(flow, queues.seed), queues.count) == 2;
+      ASSERT_EQ(rig.verdict(syn(flow)), is_short ? Verdict::syn_refused : Verdict::syn_answered);
+      refused += is_short ? 1 : 0;
+    }
+    EXPECT_GT(refused, 0);
+  }
+}
+
+TEST_P(Answers, AreResetsForTheShareThatAThreadHasNoTimeFor) {
+  rig.tables().state().geometry.secret = 0x2545f4914f6cdd1d;
+  rig.tables().set_doors(service(), std::array{Door{kSlot, 1}}, 0.5);
+  rig.tables().refuse_syns(0, 0.5);
+  EXPECT_NEAR(shares()[kDoorShut], 0.75, 0.05);
+}
+
 TEST_P(Answers, AreResetsWhenNoDoorIsOpen) {
   rig.tables().set_doors(service(), std::array{Door{kSlot, 0}}, 0);
   EXPECT_EQ(answer_to(syn()).flags, kRst | kAck);

@@ -8,6 +8,7 @@
 #include "filter/core/inspect.hpp"
 #include "filter/core/regulars.hpp"
 #include "filter/core/syn_limit.hpp"
+#include "packet/flow_hash.hpp"
 
 namespace seawall::filter {
 
@@ -29,6 +30,11 @@ uint64_t handshake_tag(const State& state, const Inspection<AnyAddress>& seen) {
 /// The flow is mixed first, or a forger could choose a sequence number that gives his SYN another's hash.
 inline uint64_t syn_hash(const State& state, uint64_t flow_key, uint32_t sequence) {
   return scatter(state.geometry.secret, scatter(state.geometry.secret, flow_key) + sequence);
+}
+
+template <class AnyFlow>
+uint32_t queue_of(const State& state, const AnyFlow& flow) {
+  return packet::range_of(packet::hash_flow(flow, state.queues.seed), state.queues.count);
 }
 
 inline uint64_t& recent_handshake(State& state, uint64_t tag) {
@@ -152,7 +158,11 @@ class Judge {
     if (!may_answer(memory_, seen_.source, hash, now_ns()) && enforce(Verdict::syn_limit)) {
       return Verdict::syn_limit;
     }
-    return door == kDoorShut ? Verdict::syn_refused : Verdict::syn_answered;
+    return door == kDoorShut || lacks_cpu_for(hash) ? Verdict::syn_refused : Verdict::syn_answered;
+  }
+
+  [[nodiscard]] bool lacks_cpu_for(uint64_t hash) const {
+    return hash >> 49 < load(state().refused_syns[queue_of(state(), seen_.flow) % kMaxQueues]);
   }
 
   /// Only packets that prove their source are charged to it, so forging an address cannot use up its share.

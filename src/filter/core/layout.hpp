@@ -288,6 +288,7 @@ struct State {
   CookieKeys gateways[kGatewaySlots];
   FormerKeys former_keys[kGatewaySlots][2];
   uint8_t doors[kMaxEndpoints][kDoorCells];
+  uint16_t refused_syns[kMaxQueues];  ///< Of 2^15, by queue: the share that its thread has no time for.
   Regulars regulars;
   Scratch scratch;
 };

@@ -126,10 +126,10 @@ void Tables::set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> ru
 }
 
 void Tables::set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share,
-                       std::span<const Door> for_regulars, double opening) {
+                       std::span<const Door> for_regulars) {
   if (const auto index = service_index(service)) {
-    std::ranges::copy(spread(for_regulars, 1 - opening), state().regulars.doors[*index]);
-    std::ranges::copy(spread(doors, std::lerp(1.0, refused_share, opening)), state().doors[*index]);
+    std::ranges::copy(spread(for_regulars, 0), state().regulars.doors[*index]);
+    std::ranges::copy(spread(doors, refused_share), state().doors[*index]);
   }
 }
 

@@ -48,7 +48,9 @@ class Tables {
   void set_keys(GatewaySlot gateway, const CookieKeys& keys);
   void set_former_keys(GatewaySlot gateway, std::span<const CookieKeys> runs);
   void set_doors(const Endpoint& service, std::span<const Door> doors, double refused_share,
-                 std::span<const Door> for_regulars = {}, double opening = 1);
+                 std::span<const Door> for_regulars = {});
+  /// Refuses that share of the SYNs whose flows would use the queue, whatever the doors say.
+  void refuse_syns(size_t queue, double share) { store(state().refused_syns[queue], share * (1U << 15)); }
   void set_regulars(std::span<const Prefix> regulars);
   void fall_silent(const Endpoint& service);
 

@@ -2,7 +2,6 @@
 #include "filter/core/decide.hpp"
 #include "filter/xdp/host_sockets.hpp"
 #include "filter/xdp/memory.hpp"
-#include "packet/flow_hash.hpp"
 
 extern "C" {
 SEAWALL_MAP(seawall_counts, BPF_MAP_TYPE_PERCPU_ARRAY, seawall::filter::kMaxNeighbours + 1, 0, 4,
@@ -44,9 +43,7 @@ bool forward(xdp_md* context, const Inspection<AnyAddress>& seen, const Decision
               .verdict = decision.verdict,
               .ip_offset = seen.ip_offset};
   };
-  const Queues& queues = XdpMemory::state().queues;
-  void* ring = bpf::lookup<void>(&seawall_clean,
-                                 packet::range_of(packet::hash_flow(seen.flow, queues.seed), queues.count));
+  void* ring = bpf::lookup<void>(&seawall_clean, queue_of(XdpMemory::state(), seen.flow));
   if (ring == nullptr) return false;
   constexpr uint64_t kEthernetRoom = 24;  // with two VLAN tags
   if (bytes <= 104) return submit<104>(ring, context, bytes, describe);

@@ -27,13 +27,15 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
                                          [&](LinkIndex link) { return layout.links[link].name; });
     if (named == limits.links.end()) continue;
     const double bits_per_s = plausible(reported.bits_per_s(), kMaxOverload * limits.capacity_bps);
+    const double clean_bits_per_s = plausible(reported.clean_bits_per_s(), bits_per_s);
     read.loads[named - limits.links.begin()] = {
         bits_per_s,
         plausible(reported.packets_per_s(), kMaxOverload * limits.capacity_pps),
         reported.clipped(),
         plausible(reported.junk_bits_per_s(), bits_per_s),
         plausible(reported.junk_packets_per_s(), kMaxOverload * limits.capacity_pps),
-        plausible(reported.clean_bits_per_s(), bits_per_s)};
+        clean_bits_per_s,
+        plausible(reported.late_bits_per_s(), clean_bits_per_s)};
     read.usable[named - limits.links.begin()] = reported.usable();
     if (reported.lacking() != 0) read.lacking[named - limits.links.begin()] = reported.lacking();
     for (const std::string& client : reported.clients()) {

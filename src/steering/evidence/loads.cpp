@@ -30,7 +30,14 @@ LinkLoad& LinkLoad::operator+=(const LinkLoad& more) {
                   clipped || more.clipped,
                   junk_bits_per_s + more.junk_bits_per_s,
                   junk_packets_per_s + more.junk_packets_per_s,
-                  clean_bits_per_s + more.clean_bits_per_s};
+                  clean_bits_per_s + more.clean_bits_per_s,
+                  late_bits_per_s + more.late_bits_per_s};
+}
+
+LinkLoad LoadSample::total_at(const Layout::Site& site) const {
+  LinkLoad total;
+  for (const LinkIndex link : site.links) total += links[link];
+  return total;
 }
 
 double LoadSample::total_bits_per_s() const {
@@ -45,16 +52,19 @@ double LoadSample::dropped_bits_per_s() const {
   return junk;
 }
 
+double LoadSample::cpu_utilisation(const Layout& layout, SiteIndex site) const {
+  if (clean_capacities_bps.empty()) return 0;
+  return total_at(layout.sites[site]).clean_bits_per_s / clean_capacities_bps[site];
+}
+
 double LoadSample::utilisation(const Layout& layout, SiteIndex site) const {
   const Layout::Site& limits = layout.sites[site];
-  LinkLoad sum;
+  const LinkLoad sum = total_at(limits);
   double fullest_link = 0;
-  for (const LinkIndex link : limits.links) {
-    sum += links[link];
+  for (const LinkIndex link : limits.links)
     fullest_link = std::max(fullest_link, links[link].bits_per_s / layout.links[link].capacity_bps);
-  }
-  return std::max(
-      {fullest_link, sum.bits_per_s / limits.capacity_bps, sum.packets_per_s / limits.capacity_pps});
+  return std::max({fullest_link, sum.bits_per_s / limits.capacity_bps,
+                   sum.packets_per_s / limits.capacity_pps, cpu_utilisation(layout, site)});
 }
 
 double LoadSample::passed_share(const Layout& layout, LinkIndex link) const {
@@ -68,7 +78,8 @@ double LoadSample::passed_share(const Layout& layout, LinkIndex link) const {
     sum.packets_per_s += links[own].packets_per_s * passed_by(own);
   }
   return passed_by(link) /
-         std::max({1.0, sum.bits_per_s / site.capacity_bps, sum.packets_per_s / site.capacity_pps});
+         std::max({1.0, sum.bits_per_s / site.capacity_bps, sum.packets_per_s / site.capacity_pps,
+                   cpu_utilisation(layout, layout.links[link].site)});
 }
 
 bool LoadSample::overloads(const Layout& layout) const {

@@ -16,6 +16,7 @@ struct LinkLoad {
   double junk_bits_per_s = 0;  ///< The part that UpstreamFilter::drop_junk covers, as is the next.
   double junk_packets_per_s = 0;
   double clean_bits_per_s = 0;  ///< The part that the site's filter passes on.
+  double late_bits_per_s = 0;   ///< The part of that which the site then drops for lack of CPU.
 
   LinkLoad& operator+=(const LinkLoad& more);
 };
@@ -23,10 +24,16 @@ struct LinkLoad {
 struct LoadSample {
   Instant at;
   std::vector<LinkLoad> links;
+  /// By site: the clean load that it has the CPU for. Empty unless some site has lately been short.
+  std::vector<double> clean_capacities_bps;
 
+  [[nodiscard]] LinkLoad total_at(const Layout::Site& site) const;
   [[nodiscard]] double total_bits_per_s() const;
   [[nodiscard]] double dropped_bits_per_s() const;
-  /// Offered load over capacity, at whichever is tightest: the site's bits, its packets or one of its links.
+  /// Clean load over the capacity for it, or zero if that is unknown.
+  [[nodiscard]] double cpu_utilisation(const Layout& layout, SiteIndex site) const;
+  /// Offered load over capacity, at whichever is tightest: the site's bits, packets or CPU, or one of its
+  /// links.
   [[nodiscard]] double utilisation(const Layout& layout, SiteIndex site) const;
   /// Packets are dropped first at a full link, and then at a full site.
   [[nodiscard]] double passed_share(const Layout& layout, LinkIndex link) const;

@@ -37,12 +37,30 @@ Appraisal::Appraisal(const Worlds& worlds, const Situation& situation)
     }
   }
   if (goal_ == Goal::shape) price_large_sources(worlds);
+  if (goal_ == Goal::relieve && !situation.loads.empty()) price_cpu(situation);
   for (size_t world = 0; world < kLanes; ++world)
     first_unrouted_shares_[world] = catchments_.at(catchments_.nowhere(), world).clients.sum();
   for (size_t site = 0; site < sites_.size(); ++site) {
     for (size_t world = 0; world < kLanes; ++world) {
       sites_[site].first_client_shares[world] = traffic_at(site, world).clients.sum();
       sites_[site].costs[world] = cost_at(site, world);
+    }
+  }
+}
+
+/// A site's CPU goes to its clients, and hardly any to a flood. Their number is only estimated, so it counts
+/// as too many just as far as was measured, and not while the last change may still be moving them.
+void Appraisal::price_cpu(const Situation& situation) {
+  const LoadSample& load = situation.loads.newest();
+  const bool is_settled = situation.now - situation.history.newest().began >= situation.settling;
+  const double clean_bps = load.total_bits_per_s() - load.dropped_bits_per_s();
+  for (size_t site = 0; site < load.clean_capacities_bps.size(); ++site) {
+    const double measured = load.cpu_utilisation(layout_, site);
+    for (size_t world = 0; world < kLanes; ++world) {
+      const double clients = std::max(1e-3F, traffic_at(site, world).clients.sum());
+      sites_[site].per_client[world] = static_cast<float>(
+          is_settled && measured > 1 ? measured / clients
+                                     : std::min(1 / clients, clean_bps / load.clean_capacities_bps[site]));
     }
   }
 }
@@ -156,10 +174,11 @@ Floods Appraisal::weigh_losses(SiteIndex site, size_t world, const Traffic& all,
     const auto capacity = static_cast<float>(layout_.links[link].capacity_bps);
     return capacity / at_least(capacity, traffic.bits_per_s);
   };
+  const float cpu_excess = std::max(1.0F, all.clients.sum() * sites_[site].per_client[world]);
   if (__builtin_reduce_max(all.bits_per_s) <= sites_[site].thinnest_link_bps) {
     const Floods fullness = fullness_of(site, all);
     if (!sites_[site].is_filtered || __builtin_reduce_max(fullness) <= 1)
-      return all.clients.sum() * harm(1 - 1 / at_least(1, fullness));
+      return all.clients.sum() * harm(1 - 1 / at_least(cpu_excess, fullness));
   }
 
   Traffic past_links;
@@ -169,7 +188,7 @@ Floods Appraisal::weigh_losses(SiteIndex site, size_t world, const Traffic& all,
     past_links += {traffic.bits_per_s * passed, traffic.packets_per_s * passed};
   }
   const Floods fullness = fullness_of(site, past_links);
-  const Floods site_passes = 1 / at_least(1, fullness);
+  const Floods site_passes = 1 / at_least(cpu_excess, fullness);
   Floods harms{};
   for (const LinkIndex link : layout_.sites[site].links) {
     const Traffic traffic = filtered(link, world, true);
@@ -227,8 +246,12 @@ void Appraisal::add_forecast(Forecast& forecast, double weight) const {
       forecast.missed_share += weight * std::max(0.0F, sum_of(misses * weights));
     }
   }
-  for (size_t site = 0; site < sites_.size(); ++site)
-    forecast.utilisation[site] += weight * std::max(0.0, mean.utilisation(layout_, site));
+  for (size_t site = 0; site < sites_.size(); ++site) {
+    double cpu = 0;
+    for (size_t world = 0; world < kLanes; ++world)
+      cpu += traffic_at(site, world).clients.sum() * sites_[site].per_client[world] / kLanes;
+    forecast.utilisation[site] += weight * std::max({0.0, cpu, mean.utilisation(layout_, site)});
+  }
 }
 
 }  // namespace seawall::steering

@@ -42,6 +42,7 @@ class Appraisal {
     bool is_filtered = false;  // Some neighbour does so.
     ByZone distance_costs;
     Amounts first_client_shares{};
+    Amounts per_client{};  // How much of its CPU all the clients would take. Zero if that is unknown.
     std::array<Cost, kLanes> costs;
     LaneSet stale = 0;
   };
@@ -52,6 +53,7 @@ class Appraisal {
     Cost cost;
   };
 
+  void price_cpu(const Situation& situation);
   void price_large_sources(const Worlds& worlds);
   [[nodiscard]] Traffic traffic_at(SiteIndex site, size_t world) const;
   /// The site's clients, each weighed by `harm` of the loss on its link.

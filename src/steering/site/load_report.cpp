@@ -10,6 +10,7 @@ wire::Report report_loads(const config::Site& site, const std::vector<LinkLoad>&
     link.set_bits_per_s(static_cast<float>(loads[index].bits_per_s));
     link.set_packets_per_s(static_cast<float>(loads[index].packets_per_s));
     link.set_clean_bits_per_s(static_cast<float>(loads[index].clean_bits_per_s));
+    link.set_late_bits_per_s(static_cast<float>(loads[index].late_bits_per_s));
     link.set_junk_bits_per_s(static_cast<float>(loads[index].junk_bits_per_s));
     link.set_junk_packets_per_s(static_cast<float>(loads[index].junk_packets_per_s));
     link.set_clipped(loads[index].clipped);

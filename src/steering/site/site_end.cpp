@@ -262,6 +262,8 @@ void SiteEnd::measure(Instant now) {
   std::vector<Received> totals = hooks_.received();
   totals.resize(loads_.size());
   loads_ = meter_.measure(totals, now);
+  const double late_share = hooks_.late_share();
+  for (LinkLoad& load : loads_) load.late_bits_per_s = late_share * load.clean_bits_per_s;
   send_reports();
 }
 

@@ -35,6 +35,8 @@ class SiteEnd {
     std::function<void(announce::FiltersByNeighbour)> filter = [](const auto&) {};
     /// The family, if any, of which a usable neighbour would hear nothing.
     std::function<announce::Families(size_t link)> lacking = [](size_t) { return 0; };
+    /// The share of clean packets that the site drops for lack of CPU.
+    std::function<double()> late_share = [] { return 0.0; };
   };
 
   /// `inherited` is what a predecessor announced. It stands until orders come.
