@@ -1,10 +1,10 @@
 // One origin's keyed requests through the whole ledger. Afterwards a sample of the keys is retried at another
 // origin, and each must get the answer that was stored.
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <CLI/CLI.hpp>
 
+#include "base/cores.hpp"
 #include "base/error.hpp"
 #include "bench/figures.hpp"
 #include "bench/ledger/store.hpp"
@@ -42,12 +42,6 @@ void check_sample(Gateway& elsewhere, int width, std::uint64_t count) {
     if (decision.answer != answer_for(key))
       throw Error("a retry of {} got {}", key, to_string(decision.verdict));
   }
-}
-
-int usable_cores() {
-  cpu_set_t allowed;
-  check_errno(::sched_getaffinity(0, sizeof allowed, &allowed), "count the cores");
-  return CPU_COUNT(&allowed);
 }
 
 Result measure(double rps, double seconds, int width) {

@@ -11,6 +11,8 @@ struct DescriptorBudget {
   size_t applications = 0;
 
   static DescriptorBudget of_this_process();
+  /// A shard holds more than `connections` where the machine has no cores for more shards.
+  [[nodiscard]] size_t max_connections() const { return 2 * connections; }
 };
 
 }  // namespace seawall::proxy

@@ -188,7 +188,18 @@ TEST(ShardsNeeded, AreEnoughForTheWorkersAndTheConnections) {
   settings.max_connections = each;
   EXPECT_EQ(gateway::shards_needed(settings), 5);
   settings.max_connections = 10 * each;
-  EXPECT_EQ(gateway::shards_needed(settings), 11);
+  EXPECT_EQ(gateway::shards_needed(settings, 32), 11);
+}
+
+TEST(ShardsNeeded, LeaveCoresForTheSupervisorButStillHoldTheConnections) {
+  const auto budget = proxy::DescriptorBudget::of_this_process();
+  config::GatewaySettings settings;
+  settings.max_connections = 10 * budget.connections;
+  EXPECT_EQ(gateway::shards_needed(settings, 12), 9);
+  EXPECT_EQ(gateway::shards_needed(settings, 8), 6);
+  EXPECT_GT(gateway::shards_needed(settings, 1) * budget.max_connections(), settings.max_connections);
+  settings.workers = 8;
+  EXPECT_EQ(gateway::shards_needed(settings, 8), 8);
 }
 
 }  // namespace

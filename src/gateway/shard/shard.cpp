@@ -12,7 +12,7 @@ constexpr Duration kReportDelay = 50ms;
 
 Shard::Shard(node::ShardNode& node, std::function<void(std::uint64_t flow)> on_closed)
     : node_(node),
-      most_connections_(proxy::DescriptorBudget::of_this_process().connections),
+      most_connections_(proxy::DescriptorBudget::of_this_process().max_connections()),
       admission_(
           node, [this](std::uint64_t connection, bool must_hurry) { server_.evict(connection, must_hurry); }),
       ledger_(node, proxy::stored_status, proxy::read_redirect),

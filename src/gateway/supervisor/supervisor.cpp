@@ -22,7 +22,7 @@ std::string encode_resolution(const http::Response& answer) {
 }
 
 double connections_per_shard() {
-  return kUsableShare * proxy::DescriptorBudget::of_this_process().connections;
+  return kUsableShare * proxy::DescriptorBudget::of_this_process().max_connections();
 }
 
 /// Shards that are there only for their descriptors do not multiply the memory that clients can tie up.
@@ -52,8 +52,13 @@ std::vector<std::uint64_t> closed_services(const std::vector<config::Service>& s
 
 }  // namespace
 
-size_t shards_needed(const config::GatewaySettings& settings) {
-  const size_t for_connections = std::ceil(settings.max_connections / connections_per_shard());
+size_t shards_needed(const config::GatewaySettings& settings, size_t cores) {
+  constexpr size_t kOnAnyMachine = 4;
+  const size_t fewest = std::ceil(settings.max_connections / connections_per_shard());
+  const size_t ample = std::ceil(settings.max_connections /
+                                 (kUsableShare * proxy::DescriptorBudget::of_this_process().connections));
+  // The supervisor and its voter need about a quarter of the cores.
+  const size_t for_connections = std::clamp(std::max(cores * 3 / 4, kOnAnyMachine), fewest, ample);
   return std::min(std::max<size_t>(settings.workers, for_connections), ipc::kMostShards);
 }
 

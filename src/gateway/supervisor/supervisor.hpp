@@ -3,6 +3,7 @@
 #pragma once
 
 #include "admission/supervisor_end.hpp"
+#include "base/cores.hpp"
 #include "gateway/crowding.hpp"
 #include "gateway/handover/handover.pb.h"
 #include "gateway/orders.pb.h"
@@ -24,8 +25,9 @@
 
 namespace seawall::gateway {
 
-/// Enough for `workers` and, with this process's limit on descriptors, for `max_connections`.
-size_t shards_needed(const config::GatewaySettings& settings);
+/// Enough for `workers` and, with this process's limit on descriptors, for `max_connections`. With few cores,
+/// fewer shards hold more each, since every shard wakes and sends the voters batches of its own.
+size_t shards_needed(const config::GatewaySettings& settings, size_t cores = usable_cores());
 
 class Supervisor {
  public:
