@@ -93,9 +93,29 @@ const ReplayWindow* Lane::received_from(NodeId peer) const {
 }
 
 void Lane::mark_busy(Remote& remote) {
-  remote.next_flush = {};
   if (!std::exchange(remote.is_busy, true)) busy_.push_back(remote.peer.address());
   shell_.request_poll();
+}
+
+void Lane::set_alarm(Remote& remote) {
+  if (remote.next_flush >= remote.alarm) return;
+  remote.alarm = remote.next_flush;
+  alarms_.push({remote.alarm, remote.peer.address()});
+}
+
+// An alarm stays in the queue when its flush is put off or called off, and is corrected once it is first.
+std::optional<Instant> Lane::next_alarm() {
+  while (!alarms_.empty()) {
+    const Alarm first = alarms_.top();
+    Remote* remote = view_.find(first.address);
+    const bool is_current = remote != nullptr && remote->alarm == first.due;
+    if (is_current && remote->next_flush == first.due) return first.due;
+    alarms_.pop();
+    if (!is_current) continue;
+    remote->alarm = Instant::max();
+    set_alarm(*remote);
+  }
+  return std::nullopt;
 }
 
 Channel::SendControl Lane::sender_for(Remote& to) {
@@ -226,19 +246,25 @@ std::optional<Instant> Lane::poll(Instant now) {
   const auto return_by = [&](std::optional<Instant> due) {
     if (due) next = std::min(*due, next.value_or(*due));
   };
+  while (next_alarm().value_or(Instant::max()) <= now) {
+    Remote& remote = *view_.find(alarms_.top().address);
+    alarms_.pop();
+    remote.alarm = Instant::max();
+    if (!std::exchange(remote.is_busy, true)) busy_.push_back(remote.peer.address());
+  }
   SessionId broken;
   std::erase_if(busy_, [&](Address address) {
     Remote* remote = view_.find(address);
     if (remote == nullptr || !remote->is_busy) return true;
-    const auto due =
-        remote->next_flush > now ? remote->next_flush : remote->channel->flush(now, sender_for(*remote));
-    remote->next_flush = due.value_or(Instant());
-    return_by(due);
+    const auto due = remote->channel->flush(now, sender_for(*remote));
+    remote->next_flush = due.value_or(Instant::max());
+    set_alarm(*remote);
     if (due && remote->channel->is_pacing()) shell_.hurry(*due);
-    if (remote->channel->is_broken()) broken = remote->session;
-    remote->is_busy = due || remote->channel->is_broken();
+    remote->is_busy = remote->channel->is_broken();
+    if (remote->is_busy) broken = remote->session;
     return !remote->is_busy;
   });
+  return_by(next_alarm());
   return_by(report(broken, now));
   if (!session_handlers_.empty() || !lane_handlers_.empty())
     return_by(now + (now - last_received_ < kIdleRefreshPeriod ? kRefreshPeriod : kIdleRefreshPeriod));

@@ -3,6 +3,8 @@
 // Its shell passes in each packet that arrives, and calls poll() when asked to and when the last poll said.
 #pragma once
 
+#include <queue>
+
 #include "mesh/peer_view.hpp"
 
 namespace seawall::mesh {
@@ -80,6 +82,13 @@ class Lane final : public Mesh {
  private:
   using Remote = PeerView::Remote;
 
+  struct Alarm {
+    Instant due;
+    Address address;
+
+    bool operator>(const Alarm& other) const { return due > other.due; }
+  };
+
   bool receive_packet(const Route& route, ByteView packet, Instant now);
   void dispatch(Remote& from, Via via, ByteView plain, Instant now);
   void deliver(const Remote& from, Topic topic, ByteView payload) const;
@@ -90,11 +99,14 @@ class Lane final : public Mesh {
   Channel::SendControl sender_for(Remote& to);
   Remote* find_relay(Via via, ByteView packet);
   void mark_busy(Remote& remote);
+  void set_alarm(Remote& remote);
+  std::optional<Instant> next_alarm();
 
   mutable PeerView view_;  // a cache of the tables
   Shell shell_;
   Control* control_;
-  std::vector<Address> busy_;  // lanes with something to flush
+  std::vector<Address> busy_;                                              // lanes to flush at the next poll
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;  // and later
   std::array<Handler, kTopicLimit> handlers_;
   std::vector<SessionHandler> session_handlers_;
   std::vector<SessionHandler> lane_handlers_;

@@ -19,8 +19,10 @@ class PeerView {
     Secret secret{};
     std::uint64_t record_version = 0;
     std::unique_ptr<Channel> channel;  ///< From its first use.
-    bool is_busy = false;              ///< For the lane's own use.
-    Instant next_flush;                ///< Likewise.
+    // The rest is for the lane's own use.
+    bool is_busy = false;
+    Instant next_flush = Instant::max();
+    Instant alarm = Instant::max();  ///< No later than `next_flush`.
   };
 
   explicit PeerView(LaneTables tables);

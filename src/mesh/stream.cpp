@@ -165,7 +165,9 @@ bool StreamReceiver::on_segment(const wire::Segment& header, ByteView bytes,
 std::optional<Instant> StreamReceiver::ack_due(const Peer& peer, bool expects_reply, Instant now) {
   if (!echo_ns_) return std::nullopt;
   const bool urgent = saw_disorder_ || copies_for(peer.loss) > 1 || next_ - acked_ >= kSegmentsForAnAck;
-  if (expects_reply && !held_until_) held_until_ = now + kAckPeriod;
+  // A sender also allows for a quarter of the round trip.
+  if (expects_reply && !held_until_)
+    held_until_ = now + kAckPeriod + std::min<Duration>(peer.round_trip / 8, kLongestExtraHold);
   return urgent ? Instant() : held_until_.value_or(acks_.next());
 }
 

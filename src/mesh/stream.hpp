@@ -92,7 +92,7 @@ class StreamReceiver {
 
   /// When an ack is due, if a segment has arrived since the last one. A steady stream on a clean path gets
   /// few, since each costs both ends a packet.
-  /// If `expects_reply`, it waits a period for a segment to leave with.
+  /// If `expects_reply`, it waits for a segment to leave with, and longer on a longer path.
   [[nodiscard]] std::optional<Instant> ack_due(const Peer& peer, bool expects_reply, Instant now);
   /// Whether one is owed that has no bitmap, and so can ride in a segment.
   [[nodiscard]] bool owes_short_ack() const { return echo_ns_ && early_.empty(); }
@@ -101,6 +101,7 @@ class StreamReceiver {
 
  private:
   static constexpr Duration kAckPeriod = 10ms;  // well within the 25 ms that a sender allows for
+  static constexpr Duration kLongestExtraHold = 40ms;
   static constexpr std::uint64_t kSegmentsForAnAck = 64;
 
   std::uint64_t next_ = 0;
