@@ -100,10 +100,13 @@ void SupervisorEnd::listen_to_mesh() {
     if (!from.reachable) report->clear_services();  // it would not hear of a guest
     supervisor_.handle_report(from.id, *report, Clock::now());
   });
-  node_.mesh().on_receive(mesh::Topic::histories, [this](const mesh::Peer& from, ByteView payload) {
-    if (from.role != config::Role::gateway) return;
-    if (const auto news = mesh::decode<News>(payload)) learn(*news, supervisor_.histories(), Clock::now());
-  });
+  // One message serves for all, so that its thousands of entries are not allocated anew.
+  node_.mesh().on_receive(mesh::Topic::histories,
+                          [this, news = News()](const mesh::Peer& from, ByteView payload) mutable {
+                            if (from.role == config::Role::gateway &&
+                                news.ParseFromArray(payload.data(), static_cast<int>(payload.size())))
+                              learn(news, supervisor_.histories(), Clock::now());
+                          });
   node_.mesh().on_receive(mesh::Topic::attestations, [this](const mesh::Peer& from, ByteView payload) {
     const auto attestation = mesh::decode<Attestation>(payload);
     if (!attestation) return;

@@ -75,7 +75,10 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   const auto segment = packet::parse_tcp(frame.ip);
   if (!segment) return;
   const WayIn way{site, frame.link};
-  const auto known = flows_.find(segment->inbound_flow());
+  const packet::Flow flow = segment->inbound_flow();
+  flows_.prefetch(flow);
+  tcp_.prefetch(flow);
+  const auto known = flows_.find(flow);
   const bool has_cookie = frame.kind == Frame::Kind::handshake || frame.kind == Frame::Kind::unrecorded;
   if (known != flows_.end() &&
       (has_cookie || known->second.ports_are_wanted ? known->second.tracker.surely_fits(*segment)
@@ -291,6 +294,7 @@ void ConnectionTable::forget(const packet::Flow& flow) {
 }
 
 void ConnectionTable::send(const packet::TcpPacket& segment, ByteView ip, Instant now) {
+  flows_.prefetch(segment.outbound_flow());  // its control byte and its slot together
   const auto known = flows_.find(segment.outbound_flow());
   if (known == flows_.end()) return;
   ++counts_.packets_out;

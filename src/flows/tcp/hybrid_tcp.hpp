@@ -33,6 +33,8 @@ class HybridTcp {
   /// See KernelTcp::is_busy().
   [[nodiscard]] bool kernel_is_busy_with(const packet::Flow& flow) const;
 
+  /// Lets the cache misses of a coming receive() overlap with the caller's own.
+  void prefetch(const packet::Flow& flow) const { connections_.prefetch(flow); }
   void receive(const packet::TcpPacket& segment, ByteView ip, Instant now);
   /// A "too big" error about one of that flow's packets.
   void receive_too_big(const packet::Flow& flow, ByteView ip, Instant now);

@@ -69,10 +69,20 @@ void write_head(std::string& out, const Head& head, Framing framing) {
   } else {
     absl::StrAppend(&out, head.method, " ", head.target, " HTTP/1.1\r\n");
   }
+  // The string grows once for all the fields.
+  size_t end = out.size();
+  size_t room = 0;
+  for (const Field& field : head.fields) room += field.name.size() + field.value.size() + sizeof ": \r\n";
+  out.resize(end + room);
+  const auto put = [&](std::string_view text) { end += text.copy(out.data() + end, text.size()); };
   for (const Field& field : head.fields) {
     if (framing.kind != Framing::Kind::none && field.is("Content-Length")) continue;
-    absl::StrAppend(&out, field.name, ": ", field.value, "\r\n");
+    put(field.name);
+    put(": ");
+    put(field.value);
+    put("\r\n");
   }
+  out.resize(end);
   if (framing.kind == Framing::Kind::length)
     absl::StrAppend(&out, "Content-Length: ", framing.length, "\r\n");
   if (framing.kind == Framing::Kind::chunked) out += "Transfer-Encoding: chunked\r\n";
