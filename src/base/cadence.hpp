@@ -11,11 +11,13 @@
 
 namespace seawall {
 
+constexpr Duration kLongestStretch = 10ms;
+
 /// The period to use for work that waits for `round_trip` anyway, and so hardly notices a longer one. It
-/// grows in proportion from 25 ms to 100, but not past 10 ms
+/// grows in proportion from 25 ms to 100, but not past `limit`
 /// (journal/decisions/mesh/batching-by-round-trip.md).
-constexpr Duration stretched(Duration period, Duration round_trip) {
-  const Duration longest = std::clamp<Duration>(10ms, period, 4 * period);
+constexpr Duration stretched(Duration period, Duration round_trip, Duration limit = kLongestStretch) {
+  const Duration longest = std::clamp<Duration>(limit, period, 4 * period);
   return std::clamp<Duration>(period * (round_trip / 1ms) / 25, period, longest);
 }
 
@@ -24,8 +26,8 @@ class Cadence {
   explicit Cadence(Duration period) : period_(period) {}
 
   /// Call when the work is begun.
-  void beat(Instant now, Duration round_trip = {}) {
-    const Duration period = stretched(period_, round_trip);
+  void beat(Instant now, Duration round_trip = {}, Duration limit = kLongestStretch) {
+    const Duration period = stretched(period_, round_trip, limit);
     next_ = std::clamp(next_, now - kBurst * period, now) + period;
   }
   void set_period(Duration period) { period_ = period; }

@@ -15,12 +15,6 @@
 namespace seawall {
 namespace {
 
-/// A turn this long may have left work undone, so no sleep follows it. The limit also keeps a handler that
-/// posts itself again from starving the watches.
-constexpr Duration kFullTurn = 500us;
-/// A waking costs about a twentieth of this, so gathering more would gain little.
-constexpr Duration kEnoughWork = 1ms;
-
 /// What a loop knows of its turns.
 struct Turns final : asio::execution_context::service {
   static inline asio::execution_context::id id;
@@ -55,9 +49,9 @@ struct Turns final : asio::execution_context::service {
   bool has_post = false;
 };
 
-/// Returns whether the loop may sleep: it did all that was ready in less than a full turn.
-bool run_ready(Loop& loop, Instant began) {
-  while (Clock::now() - began < kFullTurn) {
+/// Returns whether the loop may sleep: it did all that was ready before `end`.
+bool run_ready(Loop& loop, Instant end) {
+  while (Clock::now() < end) {
     if (loop.poll_one() == 0) return !loop.stopped();
   }
   return false;
@@ -105,8 +99,10 @@ Ticker::Ticker(Loop& loop, Duration period, std::function<void(Instant)> on_tick
   timer_.set(Clock::now());
 }
 
-Batcher::Batcher(Loop& loop, Duration period, std::function<void()> work)
-    : loop_(loop), cadence_(period), work_(std::move(work)), timer_(loop, [this](Instant) { run(); }) {}
+Batcher::Batcher(Loop& loop, Duration period, std::function<void()> work, Duration limit)
+    : loop_(loop), cadence_(period), limit_(limit), work_(std::move(work)), timer_(loop, [this](Instant) {
+        run();
+      }) {}
 
 void Batcher::request() {
   if (std::exchange(requested_, true)) return;
@@ -116,7 +112,7 @@ void Batcher::request() {
 
 void Batcher::run() {
   requested_ = false;
-  cadence_.beat(Clock::now(), Turns::of(loop_).round_trip);
+  cadence_.beat(Clock::now(), Turns::of(loop_).round_trip, limit_);
   work_();
 }
 
@@ -151,7 +147,8 @@ ReadWatch::~ReadWatch() {
   state_->descriptor.release();
 }
 
-void run_in_turns(Loop& loop, Duration period) {
+void run_in_turns(Loop& loop, Duration period, Duration full_turn) {
+  const Duration enough_work = 2 * full_turn;  // to gather more would gain little
   Turns& turns = Turns::of(loop);
   const absl::Cleanup leave = [&] { turns.is_running = false; };
   turns.is_running = true;
@@ -160,17 +157,18 @@ void run_in_turns(Loop& loop, Duration period) {
   Instant last_turn = Clock::now();
   while (loop.run_one() > 0) {
     const Instant began = Clock::now();
-    turns.deadlines.erase(turns.deadlines.begin(), turns.deadlines.lower_bound(began - kFullTurn));
-    bool may_sleep = run_ready(loop, began);
+    turns.deadlines.erase(turns.deadlines.begin(), turns.deadlines.lower_bound(began - full_turn));
+    bool may_sleep = run_ready(loop, began + full_turn);
     if (turns.rearms.empty()) continue;
     const Duration work = Clock::now() - turns.first_call;
     const Duration gathered_in =
         std::min<Duration>(turns.first_call - std::exchange(last_turn, turns.first_call), 1s);
-    const Duration for_enough = gathered_in / (work / 1us + 1) * (kEnoughWork / 1us);
+    const Duration for_enough = gathered_in / (work / 1us + 1) * (enough_work / 1us);
     cadence.set_period(std::clamp(for_enough, period, stretched(period, turns.round_trip)));
     cadence.beat(turns.first_call);
-    may_sleep &= work < kFullTurn;
-    while (may_sleep && turns.sleep_until(cadence.next())) may_sleep = run_ready(loop, Clock::now());
+    may_sleep &= work < full_turn;
+    while (may_sleep && turns.sleep_until(cadence.next()))
+      may_sleep = run_ready(loop, Clock::now() + full_turn);
     for (const auto& rearm : turns.rearms) rearm();
     turns.rearms.clear();
   }

@@ -58,10 +58,10 @@ class Lifetime {
 };
 
 /// Calls back once for any number of requests: when the loop has done what is ready or, under load, once a
-/// period, which the loop's round trip stretches.
+/// period, which the loop's round trip stretches up to `limit`.
 class Batcher {
  public:
-  Batcher(Loop& loop, Duration period, std::function<void()> work);
+  Batcher(Loop& loop, Duration period, std::function<void()> work, Duration limit = kLongestStretch);
 
   void request();
   void set_period(Duration period) { cadence_.set_period(period); }
@@ -71,6 +71,7 @@ class Batcher {
 
   Loop& loop_;
   Cadence cadence_;
+  Duration limit_;
   std::function<void()> work_;
   Timer timer_;
   Lifetime lifetime_;
@@ -98,8 +99,9 @@ constexpr Duration kLongTurn = 2ms;
 /// Runs the loop until it is stopped. Each ReadWatch calls back once a turn. Under load, a turn that had
 /// little to do is followed by sleep for the rest of the period, which the loop's round trip stretches. No
 /// arrival or timer ends that sleep, so a callback should take all that is waiting, or about a millisecond's
-/// work.
-void run_in_turns(Loop& loop, Duration period = kShortTurn);
+/// work. A turn that lasts for `full_turn` may have left work undone, so no sleep follows it. That limit also
+/// keeps a handler that posts itself again from starving the watches.
+void run_in_turns(Loop& loop, Duration period = kShortTurn, Duration full_turn = kShortTurn);
 /// Has a turn begin by then, for work that a sleep would slow down. Call it on the loop.
 void hurry(Loop& loop, Instant deadline);
 /// How long the loop's work waits for the network anyway. Call it on the loop.

@@ -58,12 +58,12 @@ void ShardNode::configure(const ipc::Message& message) {
   config_.recorded_slots.assign(config.recorded_slots().begin(), config.recorded_slots().end());
 }
 
-void ShardNode::run() {
+void ShardNode::run(Duration turn) {
   // A signal to the whole process group is for the supervisor, which drains its shards.
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) std::signal(number, SIG_IGN);
   ::prctl(PR_SET_NAME, "seawall-shard");
   drop_capabilities();
-  run_in_turns(*loop_);
+  run_in_turns(*loop_, turn, turn);
 }
 
 ShardConfigurer::ShardConfigurer(Node& node, ipc::ShardPool& shards) {

@@ -31,7 +31,7 @@ class ShardNode {
   void on_reload(std::function<void()> handler) { reload_handlers_.push_back(std::move(handler)); }
 
   /// Gives up this thread's capabilities for good, and runs the loop until the supervisor has gone.
-  void run();
+  void run(Duration turn = kShortTurn);
 
  private:
   void configure(const ipc::Message& message);

@@ -10,6 +10,7 @@
 #include "gateway/handover/shard_end.hpp"
 #include "gateway/shard/client_transport.hpp"
 #include "gateway/shard/shard.hpp"
+#include "ledger/claim/owner.hpp"
 #include "proxy/descriptor_budget.hpp"
 
 namespace seawall::gateway {
@@ -27,6 +28,13 @@ void put_heap_on_huge_pages() {
   void* heap = std::aligned_alloc(kHugePageBytes, kHeapBytes);
   madvise(heap, kHeapBytes, MADV_HUGEPAGE);
   std::free(heap);
+}
+
+/// Each turn begins with cold caches, so longer ones cost a request less. In a large mesh they add little to
+/// its wait for the ledger's next batch (journal/decisions/mesh/turns-in-a-large-mesh.md).
+Duration turn_of(const node::ShardNode& node) {
+  const Duration flush = ledger::flush_period(node.shard_count() * node.config().gateways().size());
+  return std::clamp(flush / 3, kShortTurn, 3 * kShortTurn);
 }
 
 }  // namespace
@@ -54,7 +62,7 @@ void run_shard() {
                  proxy::DescriptorBudget::of_this_process().client_sockets,
                  flows::ShardEnd::Handlers{admit, accept, std::bind_front(&Shard::spare, &shard)});
   handover::ShardEnd handover(node, shard, *tunnel);
-  node.run();
+  node.run(turn_of(node));
 }
 
 }  // namespace seawall::gateway

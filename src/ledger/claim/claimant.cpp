@@ -25,10 +25,13 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
               .may_send = [this](NodeId voter) { return may_send(voter); }},
              owners),
       inquiries_(run_, courier_, live_owners_, owner_),
-      flush_(loop, flush_period(owners * config.gateways().size()), [this] {
-        owner_.flush();
-        on_work();
-      }) {
+      flush_(
+          loop, flush_period(owners * config.gateways().size()),
+          [this] {
+            owner_.flush();
+            on_work();
+          },
+          kLongestFlush) {
   mesh.on_lane([this](const mesh::Peer& peer) {
     if (peer.lane != mesh::kVoterLane) return;
     owner_.handle_session(peer.id);

@@ -22,11 +22,12 @@ namespace seawall::ledger {
 constexpr Duration kOwnerTick = 100ms;
 /// Under load, all of this long goes to each voter as one batch, unless that fills sooner.
 constexpr Duration kOwnerFlush = 500us;
+constexpr Duration kLongestFlush = 20ms;
 /// With many owners in the mesh it is longer, so that a voter gets at most about 25,000 batches a second.
 /// Each costs it as much as three claims, and it cannot keep up with 100,000
 /// (journal/decisions/ledger/ledger-under-load.md).
 constexpr Duration flush_period(size_t owners_in_mesh) {
-  return std::clamp<Duration>(owners_in_mesh * 40us, kOwnerFlush, 20ms);
+  return std::clamp<Duration>(owners_in_mesh * 40us, kOwnerFlush, kLongestFlush);
 }
 /// Votes that are on their way are waited for this long.
 constexpr Duration kClaimWindow = 6s;
