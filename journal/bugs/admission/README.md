@@ -19,6 +19,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [A gateway past its peak answered nobody](gateway-collapses-past-its-peak.md)
 - [Idle bots shut clean clients out](idle-bots-and-a-rise.md)
 - [`max_in_flight` did not hold](max-in-flight-exceeded.md)
+- [A merchant that never retried was banned when the mesh was full](merchant-banned-when-full.md)
 - [Excess newcomers get 503 and not a reset (lessened, still open)](newcomers-refused-after-the-handshake.md)
 - [After a crash, one long-poll kept the permits of every request that was cut off](one-orphan-keeps-every-permit.md)
 - [A flood past one service's limit shut out the others](one-services-flood-shuts-the-door.md)

@@ -4,6 +4,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 
 - [A request that was detoured to a dead host got 502, though it never ran](502-for-a-detour-that-never-ran.md)
 - [A stalled access log hung every client of a gateway](access-log-stops-a-gateway.md)
+- [Streams were read out of order under count_on_ack](acknowledged-streams-reordered.md)
 - [Behind aiohttp, a request hung after another's body was left unread](aiohttp-hangs-after-unread-body.md)
 - [Some fields that name a client's address could be forged](client-address-in-other-fields.md)
 - [The application's complaint about a cut upload was stored](cut-upload-error-stored.md)
@@ -18,6 +19,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [An early answer was lost if the upload went on for 10 s](early-answer-lost-after-10-s.md)
 - [An application that sends early hints was taken for sick](early-hints-fail-the-health-check.md)
 - [One event stream held a drain, and a slow upload lost its answer](event-stream-holds-drain.md)
+- [Excess streams waited 10 s](excess-streams-wait.md)
 - [The gateway's `Expect` broke applications that had worked](expect-breaks-applications.md)
 - [A stopped worker hung its clients, and `status` was content](frozen-worker.md)
 - [A gateway stood still while its host changed links or namespaces](gateway-waits-for-the-network-lock.md)
