@@ -5,11 +5,19 @@ const crypto = require('crypto'), fs = require('fs'), http = require('http'), ht
 const net = require('net'), {Duplex} = require('stream');
 const {now, logTo, digest, filler} = require('./common.js');
 const [origin, kind] = process.argv.slice(2), log = logTo(`application-${origin}`);
-const {NGHTTP2_REFUSED_STREAM: REFUSED, NGHTTP2_INTERNAL_ERROR: FAILED} = http2.constants, PING = 6;
+const {NGHTTP2_REFUSED_STREAM: REFUSED, NGHTTP2_INTERNAL_ERROR: FAILED} = http2.constants, PING = 6, GRPC = 'application/grpc';
 const own = fs.readFileSync(`address-${origin}`, 'utf8'), wallZero = Date.now() / 1000 - now();
 
 // What a fickle server does with one request in 25 each. The first two do not run it.
 const HABITS = ['refuse', 'exclude', 'goaway', 'hang up', 'reset', 'refuse late'];
+
+function endCall(response, message) {
+  const prefix = Buffer.alloc(5);
+  prefix.writeUInt32BE(message.length, 1);
+  response.setHeader('content-type', GRPC);
+  response.addTrailers({'grpc-status': 0});
+  response.end(Buffer.concat([prefix, Buffer.from(message)]));
+}
 
 function serve(request, response) {
   const {headers, stream} = request, session = stream?.session, id = headers['x-payment'], chunks = [];
@@ -32,6 +40,7 @@ function serve(request, response) {
     setTimeout(() => {
       if (stream?.destroyed) return;
       response.setHeader('x-nonce', nonce);
+      if (headers['content-type'] == GRPC) return endCall(response, filler(nonce, headers['x-size']));
       if (!headers['x-leak']) return response.end(filler(nonce, headers['x-size']));
       const url = `http://${own.includes(':') ? `[${own}]` : own}:8080/`;
       response.writeHead(500, {location: url, 'content-type': 'text/plain', trailer: 'x-backend'});
@@ -62,6 +71,7 @@ function withPingsLast(socket) {
   return inner;
 }
 
+http2.createServer(serve).on('sessionError', () => {}).listen(8082);  // for gRPC
 if (kind == 'behind') http.createServer({keepAliveTimeout: 0}, serve).listen(8081, '127.0.0.1');
 else if (kind == 'http1') http.createServer({keepAliveTimeout: 0}, serve).listen(8080);
 else {

@@ -1,6 +1,7 @@
 """judge.py OUT: prints a record's counts and violations, and exits with 1 on a violation."""
 import bisect
 import hashlib
+import ipaddress
 import json
 import sys
 from collections import Counter, defaultdict
@@ -23,7 +24,16 @@ def check(name, holds, *evidence):
 
 
 def answer_for(nonce, size):
-    return hashlib.sha256(hashlib.shake_128(nonce.encode()).hexdigest(size // 2).encode()).hexdigest()[:16]
+    return hashlib.sha256(hashlib.shake_128(nonce.encode()).hexdigest(size // 2 + 1)[:size].encode()).hexdigest()[:16]
+
+
+def had_fault(node, since, until):
+    """Whether that node, or any for None, had a fault meanwhile or in the 10 s before."""
+    latest = {}
+    for fault in sorted(records["fault"], key=lambda fault: fault["t"]):
+        if node in (None, fault["target"]) and fault["t"] < until:
+            latest[fault["target"]] = fault
+    return any(fault["t"] > since - 10 or fault["what"] not in ("back", "hand-over") for fault in latest.values())
 
 
 runs, ran = {}, {}
@@ -40,7 +50,12 @@ for each in attempts.values():
     counts[f"got {each.get('status', '')} {name or each.get('error', '')}"] += 1
     seen = json.dumps([fields, each.get("trailers"), each["text"]])
     check("leak in an answer", not any(address in seen for address in start["hidden"]), each)
-    check("refused but run", not (has_run and (each.get("status") in (409, 422, 503) or each.get("code") == 7)), each, run)
+    is_refused = each.get("status") in (409, 422, 503) or each.get("code") == 7 or name and each.get("error") in ("UNAVAILABLE", "ABORTED")
+    check("refused but run", not (has_run and is_refused), each, run)
+    if (each.get("status") == 503 or has_run) and not had_fault(None, each["t"], each["end"]):
+        counts["waits judged"] += 1
+        wait = (run["t"] if has_run else each["end"]) - each["t"]
+        check(f"a wait over 2 s, version {each['version']}", wait <= 2.2, wait, each)
     check("repeat not recognised", name not in ("key_mismatch", "key_in_use"), each)
     check("no Retry-After", each.get("status") != 503 or "retry-after" in fields, each)
     if has_run and each.get("stream"):
@@ -51,6 +66,7 @@ for each in attempts.values():
     check("wrong answer", run and run["nonce"] == fields["x-nonce"], each, run)
     if each["whole"] and run:
         counts["acknowledged"] += 1
+        counts["acknowledged over gRPC"] += each["version"] == "gRPC"
         counts["answers that named an address"] += payment["leak"]
         check("damaged answer", payment["leak"] or each["answer"] == answer_for(run["nonce"], payment["size"]), each, payment)
         check("replay not marked", has_run != ("idempotent-replayed" in fields), each, run)
@@ -69,6 +85,20 @@ for streams in by_connection.values():
         check("reordering" + " behind an upload" * (payment["length"] > 256 << 10), first["t"] <= second["t"] + slack,
               first, second, attempts[first["attempt"]])
 
+links = {}
+for each in records["link"]:
+    check("a link was opened twice", (each["id"], each["way"]) not in links, each)
+    links[each["id"], each["way"]] = each
+    counts[f"links' {each['way']} streams that ended with {each['ending']}" + " before any byte" * (not each["length"])] += 1
+    check("a link's bytes changed", each["digest"] == answer_for(each["way"] + each["id"], each["length"]), each)
+    check("a link's cut passed as whole", each["ending"] != "end" or each["length"] == each["size"], each)
+for (number, way), each in links.items():
+    if way == "down" and (far_end := links.get((number, "up"))):
+        check("a link's wrong source", ipaddress.ip_address(each["source"]).packed.hex() == far_end["source"], each, far_end)
+        check("a link hung", each["ending"] != "timeout", each, far_end)
+        check("a link was lost, though its gateway was well",
+              each["ending"] == "end" or had_fault(start["gateways"][far_end["gateway"]], each["t"], each["end"]), each, far_end)
+
 for origin in "abc":
     times = sorted(head["t"] for head in records["head"] if head["origin"] == origin)
     seconds = [(bisect.bisect_left(times, moment + 1) - n, round(moment - start["t"], 3)) for n, moment in enumerate(times)]
@@ -78,7 +108,7 @@ for origin in "abc":
 
 for leak in records["leak"]:
     check("leak in a packet", False, leak)
-check("the run broke down", end["client"] == 0 and end["servers"] == [None] * 3 and counts["acknowledged"], end)
+check("the run broke down", end["client"] == 0 and end["servers"] == [None] * 3 and counts["acknowledged over gRPC"] and links, end)
 counts["heads turned away"] = sum(head.get("habit") in ("refuse", "exclude") for head in records["head"])
 counts["longest stall of the client, in ms"] = round(1000 * max((each["late"] for each in records["stall"]), default=0))
 counts["frames scanned"] = end["frames"]

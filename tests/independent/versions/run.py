@@ -20,6 +20,8 @@ CAP = 80
 SETTING = os.environ.get("SETTING", "application_http2")
 SPEAKS_HTTP2 = SETTING == "application_http2"
 IPV6_APPLICATION = "fd00:77::c17"
+SERVICES = [Service(port=443, tls="tls"), Service("rpc", 8443, (8082,), "tls"), Service("links", 25, (8083,), lines='protocol = "tcp"')]
+SETTINGS = "[gateway.service.rpc]\nhttp2 = true\napplication_http2 = true\n[gateway.service.links]\nproxy_protocol = true\n"
 NGINX = """
 daemon off; user root; worker_processes 2; pid nginx.pid;
 events { worker_connections 4096; }
@@ -50,15 +52,16 @@ def log(kind, **fields):
 
 def start():
     """Origin a has Node, b has nginx, and c has a fickle server at an IPv6 address."""
-    mesh = Mesh({"a": ["a1", "a2"], "b": ["b1", "b2", "b3"], "c": ["c1"]}, sites={"s1": [link(1, prefer=200)], "s2": [link(2)]},
-                services=[Service(port=443, tls="tls")], cap=CAP, own_applications=True, ipv6=True,
-                extra=f"[gateway.service.payments]\nhttp2 = true\n{SETTING} = true\n" * (SETTING != "none"))
+    mesh = Mesh({"a": ["a1", "a2"], "b": ["b1", "b2", "b3"], "c": ["c1"]}, controllers=3, sites={"s1": [link(1, prefer=200)], "s2": [link(2)]},
+                services=SERVICES, cap=CAP, own_applications=True, ipv6=True,
+                extra=SETTINGS + f"[gateway.service.payments]\nhttp2 = true\n{SETTING} = true\n" * (SETTING != "none"))
     sh(f"ip -n app-c address add {IPV6_APPLICATION}/64 dev back; ip -n c1 address add fd00:77::c1/64 dev back")
-    mesh.edit = lambda text: text.replace(f"{mesh.address['app-c']}:8080", f"[{IPV6_APPLICATION}]:8080")
+    mesh.edit = lambda text: text.replace(f"{mesh.address['app-c']}:", f"[{IPV6_APPLICATION}]:")
     mesh.servers = {}
     for origin, kind in zip("abc", ("plain", "behind", "fickle") if SPEAKS_HTTP2 else ("http1", "behind", "http1")):
         Path(f"address-{origin}").write_text(IPV6_APPLICATION if origin == "c" else mesh.address[f"app-{origin}"])
         mesh.servers[origin] = spawn(f"app-{origin}", f"node {HERE}/application.js {origin} {kind}", f"app-{origin}")
+        spawn(f"links-{origin}", f"node {HERE}/links.js serve {origin}", f"app-{origin}")
     Path("nginx.conf").write_text(NGINX if SPEAKS_HTTP2 else NGINX.replace(" http2", ""))
     mesh.nginx = spawn("nginx", "nginx -e stderr -p . -c nginx.conf", "app-b")
     mesh.hidden = [IPV6_APPLICATION, "fd00:77::c1", *(mesh.address[name] for name in [*mesh.gateways(), "app-a", "app-b"])]
@@ -85,7 +88,7 @@ def tap():
 
 @contextlib.contextmanager
 def silent(name, dice):
-    """The gateway says nothing meanwhile, in one of several ways."""
+    """The node says nothing meanwhile, in one of several ways."""
     way = dice.choice(["frozen", "frozen", "supervisor frozen", "cut off", "mute", "deaf", "killed"])
     log("fault", target=name, what=way)
     if way == "frozen":
@@ -176,8 +179,8 @@ def server_freezes(one, other, dice):
 
 
 def loses_disk(one, other, dice):
-    """Only at origin a, so that the ledger keeps a majority of its disks."""
-    disk = dice.choice(["old", "empty"]) if one[0] == "a" else "kept"
+    """Not at origin b, so that the ledger keeps a majority of its disks."""
+    disk = dice.choice(["old", "empty"]) if one[0] != "b" else "kept"
     log("fault", target=one, what=f"killed, disk {disk}")
     mesh.kill(one, wipe=disk != "kept")
     if disk != "kept":
@@ -185,18 +188,36 @@ def loses_disk(one, other, dice):
         sh(f"cp -a old-{one} state-{one}" if disk == "old" else f"mkdir state-{one}")
     time.sleep(dice.choice([0.1, 3, 6]))
     mesh.start(one)
+    log("fault", target=one, what="back")
     time.sleep(4)
 
 
-def trouble(origin):
-    dice = random.Random(seed + origin)
+def shard_fails(one, other, dice):
+    shard, pause = dice.choice(mesh.workers(one)), dice.choice([0, 0, 1, 6])
+    log("fault", target=one, what="shard frozen" if pause else "shard killed")
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(shard, signal.SIGSTOP if pause else signal.SIGKILL)
+        time.sleep(pause)
+        os.kill(shard, signal.SIGCONT)
+    log("fault", target=one, what="back")
+
+
+def heirs_shard_fails(one, other, dice):
+    with silent(one, dice):
+        time.sleep(dice.uniform(4, 6))
+        shard_fails(other, one, dice)
+
+
+def trouble(group):
+    dice, nodes = random.Random(seed + group), (mesh.origins | {"sites": list(mesh.sites), "controllers": mesh.controllers})[group]
     kinds = {"none": [], "restarts": [both_restart], "heirs": [heir_restarts, swap, successor_dies, server_freezes],
              "shares": [outage, heir_restarts, heir_restarts, swap, cut_short, cut_short, both_restart, server_freezes],
-             "disks": [loses_disk, loses_disk, outage, cut_short]}[faults]
+             "disks": [loses_disk, loses_disk, outage, cut_short], "shards": [shard_fails, heirs_shard_fails],
+             "nodes": [outage, loses_disk]}[faults]
     while kinds and now() < end - 12:
-        dice.choice(kinds)(*dice.sample(mesh.origins[origin], 2), dice)
+        dice.choice(kinds)(*dice.sample(nodes, 2), dice)
         time.sleep(dice.uniform(3, 9))
-        for name in mesh.origins[origin]:
+        for name in nodes:
             revive(name)
 
 
@@ -214,17 +235,19 @@ def upkeep():
 
 mesh = start()
 until(lambda: mesh.client(ipv6=True).ask_once(timeout=2).status == 200, 20)
-for gateway in mesh.origins["a"]:
-    mesh.signal_all(gateway, signal.SIGSTOP)
-    sh(f"cp -a state-{gateway} old-{gateway}")
-    mesh.signal_all(gateway, signal.SIGCONT)
-log("start", cap=CAP, hidden=mesh.hidden)
+for node in [*mesh.origins["a"], *mesh.sites, *mesh.controllers]:
+    mesh.signal_all(node, signal.SIGSTOP)
+    sh(f"cp -a state-{node} old-{node}")
+    mesh.signal_all(node, signal.SIGCONT)
+log("start", cap=CAP, hidden=mesh.hidden, gateways={mesh.address[name]: name for name in mesh.gateways()} | {"fd00:77::c1": "c1"})
 tap.frames, end = 0, now() + int(seconds)
 client = spawn("client", f"node {HERE}/client.js {rate} {seconds}", "client")
+spawn("calls", f"{sys.executable} {HERE}/calls.py {int(rate) // 20} {seconds}", "client")
+spawn("links", f"node {HERE}/links.js open {int(seconds) - 10}", "client")
 background(tap)
 background(upkeep)
 time.sleep(8)
-together(trouble, "ab")
+together(trouble, ["sites", "controllers"] if faults == "nodes" else "ab")
 log("end", client=client.wait(), frames=tap.frames, servers=[each.poll() for each in mesh.servers.values()], status=mesh.ctl("status").text)
 mesh.kill(*mesh.nodes())
 sh("rm -rf state-* old-*")
