@@ -18,6 +18,7 @@ from rig.certificates import certificate
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh, Service
 from rig.network import drop, stop_dropping
+from rig.open_bug import excused_if
 from rig.packaged import PackagedMesh
 from rig.shell import background, inside, require, together, until
 
@@ -235,13 +236,17 @@ def test_a_shard_that_dies_after_a_restart_does_not_get_its_connections_twice():
     assert client.ask().label == "reset"
 
 
+@pytest.mark.open_bug("sites wait 30 s for a successor, since they cannot tell a slow one from a dead one")
 def test_clients_are_reset_if_the_successor_dies():
     mesh = Mesh(THREE).up()
     client = mesh.client_of("a1")
     mesh.processes["a1"].send_signal(signal.SIGUSR2)
     await_log(mesh, "others will be reset")
     mesh.kill("a1")
-    assert client.ask(key="late", timeout=60).label == "reset" and mesh.runs("late") == 0
+    answer = client.ask(key="late", timeout=60)
+    assert answer.label == "reset" and mesh.runs("late") == 0
+    with excused_if(answer.took <= 61):  # at TCP's first retransmission after that wait
+        assert answer.took <= 5
 
 
 @pytest.mark.parametrize("moment", ["handing over to", "others will be reset"], ids=["early", "late"])
