@@ -86,15 +86,21 @@ for streams in by_connection.values():
               first, second, attempts[first["attempt"]])
 
 links = {}
+fins, resets = ({(each["source"], each["port"]) for each in records[flag]} for flag in ("fin", "rst"))
 for each in records["link"]:
     check("a link was opened twice", (each["id"], each["way"]) not in links, each)
     links[each["id"], each["way"]] = each
+    if each["way"] == "down":
+        each["source"] = ipaddress.ip_address(each["source"]).packed.hex()
+        # Node reports an end when data and a reset come together, so the wire decides.
+        if each["ending"] == "end" and (each["source"], each["port"]) in resets - fins:
+            each["ending"] = "a reset that Node took for an end"
     counts[f"links' {each['way']} streams that ended with {each['ending']}" + " before any byte" * (not each["length"])] += 1
     check("a link's bytes changed", each["digest"] == answer_for(each["way"] + each["id"], each["length"]), each)
     check("a link's cut passed as whole", each["ending"] != "end" or each["length"] == each["size"], each)
 for (number, way), each in links.items():
     if way == "down" and (far_end := links.get((number, "up"))):
-        check("a link's wrong source", ipaddress.ip_address(each["source"]).packed.hex() == far_end["source"], each, far_end)
+        check("a link's wrong source", each["source"] == far_end["source"], each, far_end)
         check("a link hung", each["ending"] != "timeout", each, far_end)
         check("a link was lost, though its gateway was well",
               each["ending"] == "end" or had_fault(start["gateways"][far_end["gateway"]], each["t"], each["end"]), each, far_end)

@@ -46,7 +46,8 @@ async function open(seconds) {
   for (let n = 0, end = now() + seconds; now() < end; n++) {
     const id = String(n).padStart(ID_BYTES, '0'), source = n % 2 ? `3fff:${300 + n % 200}::9` : `100.65.${n % 200}.9`;
     const socket = net.connect({host: n % 2 ? '2001:db8:5ea::1' : '203.0.113.1', port: 25, localAddress: source, allowHalfOpen: true});
-    receive(socket, {id, way: 'down', source});
+    const record = {id, way: 'down', source};
+    receive(socket.on('connect', () => record.port = socket.localPort), record);
     socket.write(id);
     send(socket, `up${id}`);
     await sleep(300);

@@ -17,6 +17,8 @@ from rig.network import cut, drop, heal, link, stop_dropping  # noqa: E402
 from rig.shell import background, inside, now, sh, spawn, together, until  # noqa: E402
 
 CAP = 80
+FIN, RST = 1, 4
+SO_RCVBUFFORCE = 33
 SETTING = os.environ.get("SETTING", "application_http2")
 SPEAKS_HTTP2 = SETTING == "application_http2"
 IPV6_APPLICATION = "fd00:77::c17"
@@ -68,16 +70,24 @@ def start():
     return mesh.up()
 
 
+def note_end_of_link(family, frame):
+    protocol, client, tcp = (frame[23], frame[30:34], frame[34:]) if family == 0x800 else (frame[20], frame[38:54], frame[54:])
+    if protocol == 6 and tcp[:2] == bytes([0, 25]) and tcp[13] & (FIN | RST):
+        log("fin" if tcp[13] & FIN else "rst", source=client.hex(), port=int.from_bytes(tcp[2:4], "big"))
+
+
 def tap():
     """Scans what reaches the clients, but for TCP's numbers and ciphertext."""
     with inside("client"):
         wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+    wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
     wire.bind(("eth0", 3))
     hidden = [socket.inet_pton(socket.AF_INET6 if ":" in each else socket.AF_INET, each) for each in mesh.hidden]
     while True:
         frame, (_, family, direction, *_) = wire.recvfrom(2000)
         if direction != socket.PACKET_OUTGOING:
             tap.frames += 1
+            note_end_of_link(family, frame)
             if family == 0x800 and frame[23] == 6:
                 frame = frame[26:34] + frame[14 + int.from_bytes(frame[16:18], "big"):]
             elif family == 0x86dd and frame[20] == 6:
