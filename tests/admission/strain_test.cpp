@@ -209,10 +209,11 @@ struct Surge {
 };
 
 TEST(Backlog, OfTwiceTheLoadClosesLittleMoreThanHalfOfTheClientsHoweverHeavyTheyAllAre) {
+  test::OpenBug bug("closing begins only once there is a backlog");
   for (const Weight weight : {Weight{0}, kHeavy, Weight{6}}) {
     const Surge surge(2000, weight);
     EXPECT_GT(surge.open, 750U) << int{weight};
-    EXPECT_LT(surge.longest_lag, 1500ms) << int{weight};
+    bug.expect_at_most("longest wait", to_seconds(surge.longest_lag), 1, 1.4);
     EXPECT_LT(surge.last_lag, 500ms) << int{weight};
   }
 }
