@@ -23,6 +23,7 @@ The journal records why Seawall is built as it is: each problem, the options wit
 - [The baseline](measurements/baseline.md)
 - [The checks run on the defaults](measurements/checks-on-defaults.md)
 - [What the fixes cost](measurements/cost-of-the-fixes.md)
+- [Figures from before the release of 0.4.0](measurements/earlier-figures.md)
 - [Figures of single parts](measurements/figures-by-part.md)
 - [The first release, by its own lab](measurements/first-release-figures.md)
 - [The full-size run](measurements/full-size.md)
@@ -30,6 +31,7 @@ The journal records why Seawall is built as it is: each problem, the options wit
 - [An independent check of the promises](measurements/independent-check.md)
 - [What the lab, HTTP/2 and an upgrade cost](measurements/lab-and-http2-costs.md)
 - [Playing real customers](measurements/playing-real-customers.md)
+- [Release 0.4.0, measured](measurements/release-0.4.0.md)
 - [A light soak on the present ledger](measurements/soak-on-the-present-ledger.md)
 - [Where the first release stood](measurements/starting-figures.md)
 

@@ -13,7 +13,7 @@
 
 Neither judge changed. The independent check's shared keys now carry a credential, since an anonymous repeat from another address counts as another client's.
 
-**Results.** [The benchmarks](../../docs/benchmarks.md#with-and-without-expect_continue) have the scores. The setting made no difference to the mission, and 12 points to `slow-app`.
+**Results.** [The benchmarks](earlier-figures.md#with-and-without-expect_continue) have the scores. The setting made no difference to the mission, and 12 points to `slow-app`.
 The mission with 60 sites kept five promises on 0.3.0 (seed 611, 96.5%) and at `564370b` (seed 612, 97.8%), both on full cores. `sites.txt` found no violation at `e8addbc`, and its judge noticed every doctoring.
 
 **What failed.** `slow-app` with 60 sites and 5,000 rule changes a second filled six shared cores. It scored 78.4% by default, and 54.2% with the setting, in a run that was short of CPU twice as long

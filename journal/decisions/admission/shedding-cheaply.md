@@ -27,7 +27,7 @@ One run of each at 20,000 offered, on one core of a busy AMD EPYC virtual machin
 | Before | 1,872 | 4,160 | 1.8 s |
 | After | 11,930 | 10,462 | 0.65 s |
 
-On the strength of that run the controller was left as it was, which was a mistake. In [repeated runs](../../../docs/benchmarks.md#a-gateway-beside-nginx) on a quiet machine, two shards answered only 0.51 to 0.57 of their peak
+On the strength of that run the controller was left as it was, which was a mistake. In [repeated runs](../../measurements/earlier-figures.md#a-gateway-beside-nginx) on a quiet machine, two shards answered only 0.51 to 0.57 of their peak
 from 4 to 9 s into the overload. A shard with a third of a core answered 0.70 to 0.88. Those runs were not traced, and did not include the tree just before this change. Our first guess may be right after all:
 a close shows at the head of the queue about a second later, and by then too many have been closed.
 

@@ -58,7 +58,7 @@ One run each at 1:1000, on 8 cores, with the kernel's TCP at the gateway. Steeri
 | `lossy-moves` | 75.7%; 2 of 1,221 | 76.7%; 11 of 1,238, and later 75.9%; 7 of 1,159 |
 | `overwhelmed` | 89.9%; 12 of 2,052 | 90.8%; 21 of 2,377, and later 88.7%; 6 of 1,825 |
 
-The later runs also nudged unheard handshakes and probed the nudged less. We did not measure those two apart. [The benchmarks](../../../docs/benchmarks.md#the-shipped-scenarios) have three more seeds with steering off.
+The later runs also nudged unheard handshakes and probed the nudged less. We did not measure those two apart. [The benchmarks](../../measurements/earlier-figures.md#the-shipped-scenarios) have three more seeds with steering off.
 
 **`lossy-moves` is worse by about half a point of survival.** Seven of its 11 were still in their first exchange, mostly clients without timestamps that had repeated their SYN. Those have no round-trip sample, so their timer is 1 to 3 s whatever we send.
 

@@ -15,7 +15,7 @@ The crooked gateway of the judge's tests speaks HTTP/2 too, and each of nine fla
 
 ## What it found
 
-It found no violation that was due to HTTP/2. [The mission](../../../docs/benchmarks.md#the-mission-over-http2) scored as it does without. These runs had half of the clients on HTTP/2, and bursts on 30% of
+It found no violation that was due to HTTP/2. [The mission](../../measurements/earlier-figures.md#the-mission-over-http2) scored as it does without. These runs had half of the clients on HTTP/2, and bursts on 30% of
 connections. Each was made once at a small scale on three shared cores, and all but `http2` had few rules.
 
 | Scenarios | Result |
