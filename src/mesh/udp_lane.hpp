@@ -18,6 +18,7 @@ class UdpShell {
   /// Build the lane from these, and attach it before the loop runs.
   Lane::Shell hooks();
   void attach(Lane& lane) { lane_ = &lane; }
+  void end_turn() { socket_.end_turn(); }
 
  private:
   void receive();
@@ -40,6 +41,8 @@ class UdpLane {
   UdpLane(Loop& loop, LaneAccess access);
 
   Lane& mesh() { return lane_; }
+  /// For a handler that has done enough for now: the loop serves its other work before many more packets.
+  void end_turn() { shell_.end_turn(); }
 
  private:
   UdpShell shell_;

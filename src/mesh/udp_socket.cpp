@@ -129,7 +129,8 @@ void UdpSocket::flush() {
 }
 
 bool UdpSocket::receive(const Handler& handle) {
-  for (size_t packets = 0; packets < kPacketsInATurn; packets += kReceiveBatch) {
+  is_turn_over_ = false;
+  for (size_t packets = 0; packets < kPacketsInATurn && !is_turn_over_; packets += kReceiveBatch) {
     if (!receive_batch(handle)) return false;
   }
   return true;

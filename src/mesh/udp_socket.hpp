@@ -32,6 +32,8 @@ class UdpSocket {
 
   /// Handles what has arrived, up to some hundreds of packets, without waiting. True if more may be left.
   bool receive(const Handler& handle);
+  /// For a handler: receive() returns after the few packets that it has already fetched.
+  void end_turn() { is_turn_over_ = true; }
   /// How long ago the packet that was received last had arrived, by the wall clock.
   [[nodiscard]] Duration last_wait() const;
 
@@ -52,6 +54,7 @@ class UdpSocket {
   Bytes outgoing_;
   std::unique_ptr<std::uint8_t[]> incoming_;
   bool can_segment_ = true;
+  bool is_turn_over_ = false;
 };
 
 }  // namespace seawall::mesh

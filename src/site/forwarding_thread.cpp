@@ -3,6 +3,13 @@
 #include <boost/asio/io_context.hpp>
 
 namespace seawall::site {
+namespace {
+
+/// A packet of the mesh can hold twenty frames. While a slow thread sent a whole turn of such packets,
+/// clients' acknowledgements would grow stale, and the gateways would send everything again.
+constexpr std::uint64_t kFramesPerTurn = 1024;
+
+}  // namespace
 
 ForwardingThread::ForwardingThread(node::Node& node, size_t index, filter::Dataplane& dataplane,
                                    flows::SiteEnd& tunnels, SharedRouters& routers,
@@ -18,6 +25,7 @@ ForwardingThread::ForwardingThread(node::Node& node, size_t index, filter::Datap
       })) {
   lane_.mesh().on_receive(mesh::Topic::tunnel, [this](const mesh::Peer& from, ByteView payload) {
     forwarder_.handle_frame(from, payload, Clock::now());
+    if (++frames_ % kFramesPerTurn == 0) lane_.end_turn();
   });
   thread_ = std::jthread([this, &main = node.loop()] {
     ::pthread_setname_np(::pthread_self(), "seawall-forward");

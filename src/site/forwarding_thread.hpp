@@ -32,6 +32,7 @@ class ForwardingThread {
   ReplySender replies_;
   flows::Forwarder& forwarder_;
   std::unique_ptr<ReadWatch> queue_;
+  std::uint64_t frames_ = 0;
   std::jthread thread_;
 };
 

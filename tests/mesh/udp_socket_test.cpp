@@ -44,6 +44,24 @@ TEST_P(UdpSocketTest, PacketsKeepTheirBoundsAndOrderWithOrWithoutOffload) {
   EXPECT_TRUE(received == sent);
 }
 
+TEST(UdpSocket, AHandlerCanEndTheTurnAndLosesNoPacket) {
+  const Endpoint address{IpAddress::from_v4((127U << 24) | (1U << 22) | (secret_number() & 0x3ffff0) | 1),
+                         7400};
+  UdpSocket socket(address);
+  for (int i = 0; i < 100; ++i) socket.queue(address, Bytes(10));
+  socket.flush();
+  int received = 0;
+  for (const Instant end = Clock::now() + 20s; received < 100 && Clock::now() < end;) {
+    const int before = received;
+    socket.receive([&](const Endpoint&, ByteView) {
+      ++received;
+      socket.end_turn();
+    });
+    ASSERT_LE(received - before, 32);
+  }
+  EXPECT_EQ(received, 100);
+}
+
 TEST(UdpSocket, KnowsHowLongAPacketWaited) {
   const Endpoint address{IpAddress::from_v4((127U << 24) | (1U << 22) | (secret_number() & 0x3ffff0) | 1),
                          7400};
