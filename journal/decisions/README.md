@@ -37,6 +37,7 @@ Each decision is current unless it is marked as superseded.
 - [Sharing scarce room by traits](admission/sharing-by-traits.md)
 - [Shedding must cost less than answering](admission/shedding-cheaply.md)
 - [Overload when one role is short of CPU](admission/shortage-of-cpu.md)
+- [Relieving a site that is short of CPU](admission/relieving-a-site.md)
 - [Showing a request flood, and shedding its sources](admission/showing-and-shedding-floods.md)
 - [Telling bots from merchants](admission/telling-bots-from-merchants.md)
 - [Whose waiter gets the next permit](admission/turns-among-shards.md)

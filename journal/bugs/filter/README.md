@@ -8,3 +8,4 @@ Most of these concern traffic for the site's own host, or interfaces that differ
 - [A filter on a bridge or VLAN dropped parts of uploads](merged-packets-are-dropped.md)
 - [A reload that named another existing interface made a black hole](reload-filters-wrong-interface.md)
 - [A forger could give his SYN another's hash](syn-hashes-collide.md)
+- [A count rule found no cell in a nearly empty table](count-rule-without-a-cell.md)

@@ -102,7 +102,7 @@ The clients' retries took up to 1.5 of those cores. Late refusals rose, probably
 - **A supervisor with about 1% of a core stops all service.** At half of that, the site's log showed it declared dead, and its connections reset. At 1% it answered 0.21 of the peak, and recovered within 10 s.
   Its shards were healthy, so their packets could count as signs of life. Its own lateness does not reach the door either.
 - **Starved voters have no clear peak**, since their batches grow. Two runs answered 1.8 and 1.6 times the peak that was found, but the second refused every request for 8 s.
-- **The planner is not told.** Lowering the site's `capacity_pps` to what it carries would do that. But a flood's packets cost far less than clean ones, so the planner could withdraw a sound site. It needs a separate capacity for clean packets.
+- **The planner was not told,** until [a later change](relieving-a-site.md). Lowering the site's `capacity_pps` to what it carries would do that. But a flood's packets cost far less than clean ones, so the planner could withdraw a sound site. It needs a separate capacity for clean packets.
 - **A general surge still misses 90% in its first seconds.** Heavy sources are refused all together until the backlog is gone, and the door then opens so wide that returning clients can cause a second backlog.
   Refusing only the excess share of the heaviest weight, and starting the valve narrower, are untried. So is a limit on closing HTTP/2 connections, which needs a request to name its connection.
 - An overloaded site halves the limit on each source ten times even if no source is heavy, and takes 20 s to restore it.

@@ -1,5 +1,5 @@
 // How much clean traffic each site has the CPU for. Nobody configures that, so it is learnt from the sites
-// that drop clean packets as late. See journal/shortage-of-cpu.md.
+// that drop clean packets as late. See journal/decisions/admission/relieving-a-site.md.
 #pragma once
 
 #include "steering/evidence/loads.hpp"
