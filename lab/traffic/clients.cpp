@@ -15,6 +15,9 @@ constexpr Duration kOnTime = 1s;
 constexpr size_t kMostSpareConnections = 6000;
 /// Opening requests wait out a mesh that is still starting, so that time zero finds every client connected.
 constexpr int kOpeningRetries = 30;
+/// After the schedule's end. Without it, one request that times out again and again holds up the verdict for
+/// minutes.
+constexpr Duration kLastRetry = 30s;
 
 bool is_worth_retrying(Ending ending, const Response& response) {
   return ending != Ending::answered || response.status == kDeclinedStatus ||
@@ -243,7 +246,9 @@ void Clients::conclude(const Session& session, const PaymentPtr& payment, Ending
   const int retries = purpose == Purpose::scheduled ? settings_.retries
                       : purpose == Purpose::opening ? kOpeningRetries
                                                     : 0;
-  const bool wanted = purpose != Purpose::opening || board_.zero.load() == Instant();
+  const Instant end = board_.end;
+  const bool wanted = purpose == Purpose::opening ? board_.zero.load() == Instant()
+                                                  : end == Instant() || now < end + kLastRetry;
   if (is_worth_retrying(ending, response) && payment->request.keyed && payment->attempt < retries && wanted) {
     ++payment->attempt;
     retries_.emplace(now + from_seconds(payment->random.uniform(0.5, 5)), payment);
