@@ -132,4 +132,10 @@ internet::Rate Clientele::overhead_per_request() {
   return {8 * (kHttpAndTlsBytes + kPackets * kHeaderBytes), kPackets};
 }
 
+double Clientele::copies_at(double passed_share) {
+  constexpr double kDataShare = 0.8;
+  constexpr double kMostTries = 6;
+  return std::lerp(1.0, std::min(kMostTries, 1 / passed_share), kDataShare);
+}
+
 }  // namespace seawall::model

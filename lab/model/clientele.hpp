@@ -39,6 +39,8 @@ class Clientele {
   [[nodiscard]] internet::Rate per_request() const;
   /// What that leaves out: the HTTP head, TLS, and a share of handshakes, closes and answers to probes.
   [[nodiscard]] static internet::Rate overhead_per_request();
+  /// How many times that is sent over a link that passes this share of packets.
+  [[nodiscard]] static double copies_at(double passed_share);
 
  private:
   [[nodiscard]] Connection open(size_t host);

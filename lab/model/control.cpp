@@ -44,7 +44,7 @@ void Control::on_arrival(internet::NetworkIndex network, internet::LinkIndex lin
 }
 
 void Control::tick(double now_s, const internet::Links& links, const std::vector<internet::Rate>& junk,
-                   const Health& health) {
+                   const std::vector<double>& clean_bps, const Health& health) {
   const Instant now = instant_of(now_s);
   if (health.leader != leader_) change_leader(health.leader, now);
   for (internet::SiteIndex site = 0; site < topology_.sites.size(); ++site) {
@@ -54,6 +54,8 @@ void Control::tick(double now_s, const internet::Links& links, const std::vector
       steering::LinkLoad& load = report.loads[index];
       load.junk_bits_per_s =
           load.bits_per_s * junk[link].bits_per_s / std::max(1.0, links.offered[link].bits_per_s);
+      load.clean_bits_per_s = load.bits_per_s * clean_bps[link] /
+                              std::max({1.0, clean_bps[link], links.offered[link].bits_per_s});
       load.junk_packets_per_s =
           load.packets_per_s * junk[link].packets_per_s / std::max(1.0, links.offered[link].packets_per_s);
     }

@@ -29,7 +29,7 @@ class Control {
   /// Ends a second. A plan that is begun in one second is sent in the next. `junk` is a part of what each
   /// link is offered.
   void tick(double now_s, const internet::Links& links, const std::vector<internet::Rate>& junk,
-            const Health& health);
+            const std::vector<double>& clean_bps, const Health& health);
 
   /// By link: what each site was last told.
   [[nodiscard]] const steering::ExportActions& orders() const { return orders_; }

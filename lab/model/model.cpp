@@ -33,7 +33,8 @@ class Simulation {
         faults_(scenario, topology, routing_),
         flood_(scenario, topology),
         scribe_(scenario, topology, routing_),
-        wanted_(topology.links.size(), 0) {
+        wanted_(topology.links.size(), 0),
+        passed_(topology.links.size(), 1) {
     if (policy == PolicyName::planner || policy == PolicyName::oracle) {
       control_.emplace(scenario, topology, aids,
                        [this](const steering::Situation& situation) { return plan(situation); });
@@ -75,6 +76,7 @@ class Simulation {
     std::vector<double> machine_shares(health.sites.size());
     std::ranges::transform(health.sites, machine_shares.begin(), &SiteHealth::machine_share);
     const Links links(topology_, ingress.offered(), machine_shares);
+    passed_ = links.pass;
 
     const lab::report::Second second = serve_clients(ingress, links, health);
     if (now_s >= 0) scribe_.note_second(health, links, second, flood_pps, moved);
@@ -108,11 +110,15 @@ class Simulation {
     // Unweighted, all clean traffic is a thousandth of the capacity, and its overhead is of no account.
     Rate per_request = clientele_->per_request();
     if (clean_weight_ > 1) per_request += Clientele::overhead_per_request();
+    clean_bps_.assign(topology_.links.size(), 0);
     for (internet::NetworkIndex network = 0; network < shares.size(); ++network) {
       const Rate rate = per_request * (clean_weight_ * health.rps * shares[network]);
       rates_[network] += rate;
-      if (const LinkIndex link = routing_.route(network).link; link != kNoLink)
-        ingress.add_clean(link, network, rate);
+      const LinkIndex link = routing_.route(network).link;
+      if (link == kNoLink) continue;
+      const Rate sent = rate * Clientele::copies_at(passed_[link]);
+      ingress.add_clean(link, network, sent);
+      clean_bps_[link] += sent.bits_per_s;
     }
     return ingress;
   }
@@ -163,7 +169,7 @@ class Simulation {
     for (LinkIndex link = 0; link < wanted_.size(); ++link)
       flood_by_site_[topology_.links[link].site] += links.offered[link].packets_per_s;
     if (control_) {
-      control_->tick(now_s, links, ingress.junk(), health);
+      control_->tick(now_s, links, ingress.junk(), clean_bps_, health);
       std::ranges::transform(control_->orders(), wanted_.begin(), to_announcement);
       return;
     }
@@ -230,8 +236,10 @@ class Simulation {
   std::optional<Control> control_;  // One of these two steers.
   std::unique_ptr<Baseline> baseline_;
 
-  std::vector<internet::Announcement> wanted_;  // By link.
-  std::vector<Rate> rates_;                     // By network, in the last second.
+  std::vector<internet::Announcement> wanted_;  // By link, as are the next two.
+  std::vector<double> passed_;                  // The share of packets, in the last second.
+  std::vector<double> clean_bps_;
+  std::vector<Rate> rates_;  // By network, in the last second.
   std::vector<double> flood_by_site_;
   double longest_plan_s_ = 0;
 };

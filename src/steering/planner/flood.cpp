@@ -1,5 +1,6 @@
 // Who sends the flood. Forged sources say nothing, so all we have is each link's load over time. Each world
-// starts from its own random flood and scales it until it would have given those loads.
+// starts from its own random flood and scales it until it would have given those loads. Clients' own
+// load needs no guess, since they are seen to arrive.
 #include <algorithm>
 #include <numeric>
 
@@ -53,15 +54,20 @@ class Attribution {
         const LinkLoad& load = sample->links[link];
         measured_.push_back(static_cast<float>(load.bits_per_s * scale) *
                             (load.clipped ? excess[situation.layout->links[link].site] : Floods{} + 1));
+        measured_clean_.push_back(static_cast<float>(load.clean_bits_per_s));
       }
       measured_.emplace_back();
+      measured_clean_.emplace_back();
     }
   }
 
-  void attribute(std::vector<Sender>& senders) {
+  void attribute(std::vector<Sender>& senders, float clean_bps) {
     const auto total_bits = static_cast<float>(samples_.front()->total_bits_per_s());
-    for (std::uint32_t index = 0; index < senders.size(); ++index)
-      add_tracks(index, senders[index].node, Floods{} + total_bits * senders[index].network_share);
+    for (std::uint32_t index = 0; const Sender& sender : senders) {
+      add_tracks(index++, sender.node, Floods{} + total_bits * sender.network_share,
+                 clean_bps * sender.client_share);
+    }
+    subtract_clients();
     std::vector<Floods> typical = rates_;
     for (int round = 0; round < kZoneRounds; ++round) rescale_zones(senders);
     std::vector<Floods> luck(senders.size());
@@ -84,8 +90,9 @@ class Attribution {
       const LinkLoad& own = samples_.front()->links[link];
       const LinkLoad& mix = is_moving_ || own.bits_per_s <= 0 ? all : own;
       Sender& sender = senders[senders_of_[track]];
-      sender.bits_per_s[world_] += rates_[track];
-      sender.packets_per_s[world_] += rates_[track] * static_cast<float>(mix.packets_per_s / mix.bits_per_s);
+      const Floods rate = rates_[track] + clean_rates_[track];
+      sender.bits_per_s[world_] += rate;
+      sender.packets_per_s[world_] += rate * static_cast<float>(mix.packets_per_s / mix.bits_per_s);
     }
   }
 
@@ -97,7 +104,7 @@ class Attribution {
     return floods;
   }
 
-  void add_tracks(std::uint32_t sender, NodeIndex node, Floods rate) {
+  void add_tracks(std::uint32_t sender, NodeIndex node, Floods rate, float clean_rate) {
     const auto link_in = [&](size_t epoch) { return routes_by_epoch_[epoch][node].link[world_]; };
     bool moved = false;
     for (size_t epoch = epochs_.back().back(); epoch < epochs_.front().front(); ++epoch) {
@@ -107,10 +114,23 @@ class Attribution {
     for (int pace = 0; pace < paces; ++pace) {
       senders_of_.push_back(sender);
       rates_.push_back(rate / static_cast<float>(paces));
+      clean_rates_.push_back(clean_rate / static_cast<float>(paces));
       for (size_t sample = 0; sample < samples_.size(); ++sample) {
         const std::int16_t link = link_in(epochs_[pace][sample]);
         columns_of_.push_back(sample * columns_ + (link == kNoRoute ? columns_ - 1 : link));
       }
+    }
+  }
+
+  /// Leaves the flood, and any clean load that the usual clients of a link do not explain.
+  void subtract_clients() {
+    std::vector<float> expected(measured_.size());
+    for (size_t track = 0; track < rates_.size(); ++track) {
+      for (const std::uint32_t cell : cells_of(track, samples_.size())) expected[cell] += clean_rates_[track];
+    }
+    for (size_t cell = 0; cell < measured_.size(); ++cell) {
+      const float explained = std::min(measured_clean_[cell], expected[cell]);
+      measured_[cell] = __builtin_elementwise_max(Floods{}, measured_[cell] - explained);
     }
   }
 
@@ -187,9 +207,11 @@ class Attribution {
   size_t columns_;  // One for each link, and one for no route.
   Random random_;
   std::array<std::vector<size_t>, kPaces> epochs_;  // By pace, then by sample.
-  std::vector<Floods> measured_;                    // By sample, then by column.
-  std::vector<std::uint32_t> senders_of_;           // By track, as are the next two.
+  std::vector<Floods> measured_;                    // By sample, then by column, as is the next.
+  std::vector<float> measured_clean_;
+  std::vector<std::uint32_t> senders_of_;  // By track, as are the next three.
   std::vector<Floods> rates_;
+  std::vector<float> clean_rates_;
   std::vector<std::uint32_t> columns_of_;
 };
 
@@ -205,6 +227,32 @@ std::pair<size_t, float> regional_flood(const std::vector<double>& networks_by_z
   return {zone, kStrength / std::max(networks_by_zone[zone], kStrength / kMostAsEven)};
 }
 
+/// The bits a second that all clients send while nothing is lost. The median client's link speaks for all, so
+/// that a few uploaders or bots do not count as everybody's habit.
+float clean_load(const Situation& situation) {
+  if (situation.loads.empty()) return 0;
+  const LoadSample& sample = situation.loads.newest();
+  const double total_activity = situation.clients.total_activity();
+  std::vector<double> shares(sample.links.size());
+  for (const auto& [source, network] : situation.clients.networks) {
+    if (!network.sightings.empty() && network.activity > 0)
+      shares[network.sightings.back().link] += network.activity / total_activity;
+  }
+  std::vector<std::pair<double, double>> estimates;  // Each with its share of the clients.
+  for (size_t link = 0; link < shares.size(); ++link) {
+    const double arriving =
+        sample.links[link].clean_bits_per_s * sample.passed_share(*situation.layout, link);
+    if (shares[link] > 0) estimates.emplace_back(arriving / shares[link], shares[link]);
+  }
+  std::ranges::sort(estimates);
+  double left = std::accumulate(shares.begin(), shares.end(), 0.0) / 2;
+  for (const auto& [bits_per_s, share] : estimates) {
+    left -= share;
+    if (left <= 0) return static_cast<float>(bits_per_s);
+  }
+  return 0;
+}
+
 }  // namespace
 
 void attribute_load(Worlds& worlds, const Situation& situation) {
@@ -214,8 +262,9 @@ void attribute_load(Worlds& worlds, const Situation& situation) {
   routes_by_epoch.reserve(situation.history.epochs.size());
   for (const Epoch& epoch : situation.history.epochs)
     routes_by_epoch.emplace_back(worlds.graph, epoch.actions);
+  const float clean_bps = clean_load(situation);
   for (size_t world = 0; world < kLanes; ++world) {
-    Attribution(situation, samples, routes_by_epoch, world).attribute(worlds.senders);
+    Attribution(situation, samples, routes_by_epoch, world).attribute(worlds.senders, clean_bps);
   }
 }
 
@@ -225,6 +274,7 @@ void imagine_floods(Worlds& worlds, const Situation& situation) {
   constexpr double kEvenStep = 0.12;
   constexpr float kRegionalWeight = 0.8F;
   const Layout& layout = *situation.layout;
+  const float clean_bps = clean_load(situation);
   Traffic capacity;
   for (const Layout::Site& site : layout.sites) {
     capacity.bits_per_s += static_cast<float>(site.capacity_bps);
@@ -246,7 +296,7 @@ void imagine_floods(Worlds& worlds, const Situation& situation) {
     }
     for (Sender& sender : worlds.senders) {
       const Floods share = sender.network_share * strengths[sender.zone];
-      sender.bits_per_s[world] = share * capacity.bits_per_s;
+      sender.bits_per_s[world] = share * capacity.bits_per_s + sender.client_share * clean_bps;
       sender.packets_per_s[world] = share * capacity.packets_per_s;
     }
   }
