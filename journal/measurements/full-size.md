@@ -261,3 +261,7 @@ Orphan files, spent ports and copies of certificates were not among the first 50
 - Seed 2, `sites.machines=2` and power cuts of whole machines were not run.
 
 At these costs, a million requests a second would take 390 cores at gateways and 144 at sites. A mesh has at most 32 gateways, so each would need 16 cores or more, and would write 9 GB a minute.
+
+## A fifth of the load under the same flood
+
+**Is a run with CPU to spare 95% on time, and does it keep the promises?** 60,000 requests a second on default settings ask that on 24 machines.

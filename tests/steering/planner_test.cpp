@@ -207,6 +207,31 @@ TEST(Worlds, RouteANetworksTwoFamiliesWhereEachArrives) {
   EXPECT_EQ(seen, arriving.size());
 }
 
+TEST(Worlds, GiveCleanLoadToClientsAndAnUnusualOneToItsLink) {
+  const auto layout = std::make_shared<Layout>(small_mesh(2));
+  const ExportActions plain(4);
+  Situation situation{.layout = layout, .atlas = std::make_shared<Atlas>(), .now = kNow, .history = History(plain, kNow - 1h), .start = plain};
+  situation.clients.record({{{100}, 0, 70}, {{101}, 0, 10}, {{102}, 2, 20}}, situation.history, kNow, 30s, false);
+  LoadSample sample{kNow, std::vector<LinkLoad>(4)};
+  sample.links[0] = {.bits_per_s = 4e9, .packets_per_s = 1e6, .clean_bits_per_s = 4e9};
+  sample.links[2] = {.bits_per_s = 9e9, .packets_per_s = 1e6, .clean_bits_per_s = 9e9};
+  situation.loads.record(sample);
+
+  Worlds worlds = sketch_worlds(situation);
+  fit_routes(worlds, situation);
+  attribute_load(worlds, situation);
+  const Sender& busiest = *std::ranges::max_element(worlds.senders, {}, &Sender::client_share);
+  const Routes routes(worlds.graph, plain);
+  for (size_t world = 0; world < kLanes; ++world) {
+    EXPECT_GT(__builtin_reduce_min(busiest.bits_per_s[world]), 3e9);
+    float uploads_bps = 0;
+    for (const Sender& sender : worlds.senders) {
+      if (routes[sender.node].link[world] == 2) uploads_bps += sender.bits_per_s[world][0];
+    }
+    EXPECT_NEAR(uploads_bps, 9e9, 1e8);
+  }
+}
+
 TEST(LoadLog, TellsAFloodThatMovesFromOneThatPulsesOrFollowsRoutes) {
   const auto is_moving = [](auto loads_at) {
     LoadLog log;
