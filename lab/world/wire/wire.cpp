@@ -49,20 +49,32 @@ size_t senders_for(size_t lanes, int machines) {
   return std::min(lanes, (2 * lanes + others - 1) / others);
 }
 
+double flood_pps(const Layout& layout) {
+  double mpps = 0;
+  for (const auto& attack : layout.scenario.attacks) mpps += attack.mpps;
+  return std::min(mpps, layout.scenario.sites.capacity_mpps) * 1e6 / layout.flood_scale;
+}
+
+/// A site's flood is made by the lanes of its queues. One machine never has the cores to gain by that.
+size_t site_queues_for(const Layout& layout) {
+  constexpr double kMostFloodAtASite = 0.04;
+  const double for_flood =
+      layout.placement.machines > 1 ? kMostFloodAtASite * flood_pps(layout) / kFloodPpsPerLane : 0;
+  return std::ceil(
+      std::max(for_flood, kMostClientsAtASite * peak_rps(layout.scenario) / layout.scale / kRpsPerSiteQueue));
+}
+
 }  // namespace
 
 size_t lanes_for(const Layout& layout) {
   const scenario::Scenario& scenario = layout.scenario;
   const auto capacities = local_capacities(layout);
   const double sites = std::reduce(capacities.begin(), capacities.end()) / scenario.sites.capacity_mpps;
-  double mpps = 0;
-  for (const auto& attack : scenario.attacks) mpps += attack.mpps;
-  const double flood_pps = std::min(mpps, scenario.sites.capacity_mpps) * 1e6 / layout.flood_scale;
   const double clients = layout.placement.is_witness() ? 1.0 / layout.placement.witnesses : 0;
   const double site_traffic = sites > 0 ? std::max(sites, kMostClientsAtASite) : 0;
   const double passes = clients + 2 * site_traffic + 2 * share_here(layout, Role::gateway) +
                         share_here(layout, Role::application);
-  const double wanted = sites * std::max(flood_pps / kFloodPpsPerLane,
+  const double wanted = sites * std::max(flood_pps(layout) / kFloodPpsPerLane,
                                          scenario.count_of(scenario::NodeKind::machine) / kSitesPerLane) +
                         passes * peak_rps(scenario) / layout.scale / kPassesPerSecondPerLane;
   return std::clamp<size_t>(std::ceil(wanted), 1, std::max(usable_cores() * 3 / 4, 1));
@@ -72,9 +84,7 @@ Wire::Wire(const Layout& layout, const traffic::Population& population, Taps tap
            const std::shared_ptr<const Conditions>& conditions)
     : layout_(layout),
       lane_count_(trunk.empty() ? lanes_for(layout) : trunk.size()),
-      site_queues_(std::clamp<size_t>(
-          std::ceil(kMostClientsAtASite * peak_rps(layout.scenario) / layout.scale / kRpsPerSiteQueue), 1,
-          lane_count_)),
+      site_queues_(std::clamp<size_t>(site_queues_for(layout), 1, lane_count_)),
       devices_(layout, lane_count_),
       forwarder_(layout, population, std::move(taps)),
       lane_of_site_(deal_evenly(local_capacities(layout), static_cast<int>(lane_count_))) {
