@@ -107,18 +107,19 @@ class Simulation {
         ingress.add_flood(link, source, rate, junk);
     }
     const std::vector<double> shares = clientele_->request_shares();
-    // Unweighted, all clean traffic is a thousandth of the capacity, and its overhead is of no account.
+    // Unweighted, all clean traffic is a thousandth of the capacity, and its details are of no account.
+    const bool is_weighted = clean_weight_ > 1;
     Rate per_request = clientele_->per_request();
-    if (clean_weight_ > 1) per_request += Clientele::overhead_per_request();
+    if (is_weighted) per_request += Clientele::overhead_per_request();
     clean_bps_.assign(topology_.links.size(), 0);
     for (internet::NetworkIndex network = 0; network < shares.size(); ++network) {
       const Rate rate = per_request * (clean_weight_ * health.rps * shares[network]);
       rates_[network] += rate;
       const LinkIndex link = routing_.route(network).link;
       if (link == kNoLink) continue;
-      const Rate sent = rate * Clientele::copies_at(passed_[link]);
+      const Rate sent = is_weighted ? rate * Clientele::copies_at(passed_[link]) : rate;
       ingress.add_clean(link, network, sent);
-      clean_bps_[link] += sent.bits_per_s;
+      if (is_weighted) clean_bps_[link] += sent.bits_per_s;
     }
     return ingress;
   }

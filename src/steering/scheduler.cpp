@@ -156,7 +156,8 @@ void Scheduler::gather_evidence(Instant now) {
       sample.links.push_back(is_alive(site, now) ? load : LinkLoad{});
   }
   sample.clean_capacities_bps = shortages_.record(sample, *layout_);
-  overloaded_for_ = sample.overloads(*layout_) ? overloaded_for_ + 1 : 0;
+  full_for_ = sample.overloads(*layout_) ? full_for_ + 1 : 0;
+  overloaded_for_ = full_for_ > 0 && !is_left_to_shaping(sample) ? overloaded_for_ + 1 : 0;
   if (overloaded_for_ > 0) state_.overloaded_at = now;
   arriving_ = std::move(sample);
   // A flood that a policer holds back is not over.
@@ -175,6 +176,20 @@ void Scheduler::gather_evidence(Instant now) {
     decision.outcome = by_name(measured(), *layout_);
     ++revision_;
   }
+}
+
+bool Scheduler::wants_shaping(Instant now) const {
+  const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
+  return state_.shaping_tries_left > 0 && calm && state_.plan == state_.baseline;
+}
+
+/// Links that clients alone fill show a bad baseline, which relief would keep from ever being shaped. So
+/// shaping gets two rounds first. It knows nothing of sites' CPU.
+bool Scheduler::is_left_to_shaping(const LoadSample& sample) const {
+  constexpr double kMostJunk = 0.1;
+  return wants_shaping(sample.at) && full_for_ * 1s <= 2 * (settling_ + kWatchAfterSettling) &&
+         sample.dropped_bits_per_s() < kMostJunk * sample.total_bits_per_s() &&
+         sample.clean_capacities_bps.empty();
 }
 
 void Scheduler::find_common_gateways(Instant now) {
@@ -250,13 +265,12 @@ std::optional<Goal> Scheduler::goal_due(Instant now) const {
     const bool could_gain = state_.change_penalty < 4 || misses > state_.change_penalty * kLeastGain;
     return steady && could_gain ? std::optional(Goal::relieve) : std::nullopt;
   }
-  const bool calm = !state_.overloaded_at || now - *state_.overloaded_at > state_.hold_down;
   // The first round has nothing of its own to wait for. Later ones learn from how the last has settled.
   const Duration wait =
       state_.shaping_tries_left == kShapingTries ? kWatchBeforeShaping : settling_ + kWatchAfterSettling;
   const bool informed = state_.clients.total_activity() >= kArrivalsBeforeShaping &&
                         now - state_.history.newest().began >= wait;
-  if (state_.shaping_tries_left > 0 && calm && informed && state_.plan == state_.baseline) return Goal::shape;
+  if (wants_shaping(now) && informed) return Goal::shape;
   return std::nullopt;
 }
 

@@ -117,6 +117,8 @@ class Scheduler {
   [[nodiscard]] ExportActions announced(Instant now) const;
   [[nodiscard]] bool has_up_to_date_transit(Instant now) const;
   void gather_evidence(Instant now);
+  [[nodiscard]] bool wants_shaping(Instant now) const;
+  [[nodiscard]] bool is_left_to_shaping(const LoadSample& sample) const;
   void find_common_gateways(Instant now);
   void watch_moved_flood(Instant now);
   void forget_shifted_load();
@@ -149,7 +151,8 @@ class Scheduler {
   LoadSample arriving_;
   LoadLog loads_;  // As they would be without upstream filters.
   FilterPlanner filter_planner_;
-  int overloaded_for_ = 0;  // In ticks, as is the next.
+  int full_for_ = 0;        // In ticks, as are the next two.
+  int overloaded_for_ = 0;  // Full, and in need of relief.
   int jumped_for_ = 0;
   std::optional<double> usual_misses_;
   Instant rest_until_;

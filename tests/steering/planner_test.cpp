@@ -210,8 +210,13 @@ TEST(Worlds, RouteANetworksTwoFamiliesWhereEachArrives) {
 TEST(Worlds, GiveCleanLoadToClientsAndAnUnusualOneToItsLink) {
   const auto layout = std::make_shared<Layout>(small_mesh(2));
   const ExportActions plain(4);
-  Situation situation{.layout = layout, .atlas = std::make_shared<Atlas>(), .now = kNow, .history = History(plain, kNow - 1h), .start = plain};
-  situation.clients.record({{{100}, 0, 70}, {{101}, 0, 10}, {{102}, 2, 20}}, situation.history, kNow, 30s, false);
+  Situation situation{.layout = layout,
+                      .atlas = std::make_shared<Atlas>(),
+                      .now = kNow,
+                      .history = History(plain, kNow - 1h),
+                      .start = plain};
+  situation.clients.record({{{100}, 0, 70}, {{101}, 0, 10}, {{102}, 2, 20}}, situation.history, kNow, 30s,
+                           false);
   LoadSample sample{kNow, std::vector<LinkLoad>(4)};
   sample.links[0] = {.bits_per_s = 4e9, .packets_per_s = 1e6, .clean_bits_per_s = 4e9};
   sample.links[2] = {.bits_per_s = 9e9, .packets_per_s = 1e6, .clean_bits_per_s = 9e9};

@@ -96,6 +96,27 @@ TEST_F(SchedulerTest, ReliefDoesNotWaitForAShapingSearchWhoseResultIsThenDropped
   EXPECT_EQ(orders(), relieved);
 }
 
+TEST_F(SchedulerTest, ShapesLinksThatClientsAloneFillAndRelievesThemIfThatFails) {
+  adjust = [](SiteIndex, SiteReport& report) {
+    for (LinkLoad& load : report.loads) load.clean_bits_per_s = load.bits_per_s;
+  };
+  gbps_at_s0 = 18;
+  scheduler->reshape();
+  std::vector<Goal> goals;
+  for (int second = 0; second < 80; ++second) {
+    const std::optional<Situation> situation = tick();
+    if (!situation) continue;
+    goals.push_back(situation->goal);
+    const auto link = static_cast<LinkIndex>(goals.size() % 6);
+    scheduler->adopt({situation->goal,
+                      {{link, ExportAction::announce, ExportAction::prepend_1}},
+                      scheduler->measured(),
+                      scheduler->measured()},
+                     now);
+  }
+  EXPECT_THAT(goals, ElementsAre(Goal::shape, Goal::shape, Goal::relieve));
+}
+
 TEST_F(SchedulerTest, AbsorbsASpikeAndShedsASustainedOverloadWithReasonsAndAnOutcome) {
   flood_for(1s);
   run_for(20s);
