@@ -149,5 +149,10 @@ A name that ends in `@2` is a second run with fewer neighbours, and both are lis
 | `half-lost` | 99.77% | 100.00% | 0 of 0 | 41 |  |
 | `failures/two-voters` | 76.92% | 89.89% | 0 of 0 | 56 | 3: 1111 x excess kept waiting; 3: 6013 x late refusal; 3: 5522 x needless refusal |
 | `moves` | 95.25% | 99.66% | 1552 of 1552 | 137 |  |
+| `aimed` | 94.41% | 100.00% | 2230 of 2230 | 142 |  |
+| `cold-start` | 99.50% | 100.00% | 1614 of 1614 | 147 |  |
+| `regional` | 98.55% | 100.00% | 1404 of 1404 | 147 | 3: 1 x late refusal |
+| `rule-skew` | 93.04% | 99.91% | 1560 of 1560 | 158 |  |
+| `shared-uplink` | 92.74% | 99.40% | 477 of 477 | 162 | 3: 1 x cap left unused; 3: 50 x conflict on an unused key; 3: 41 x needless refusal |
 
-Not played here: `aimed`, `cold-start`, `failures/all-restart-later`, `failures/in-turn`, `failures/site-power-off-later`, `machine-loss`, `pulses`, `regional`, `rule-skew`, `shared-uplink`, `soak`, `upkeep`. The full-size runs have [their own entry](full-size.md).
+Not played here: `failures/all-restart-later`, `failures/in-turn`, `failures/site-power-off-later`, `machine-loss`, `pulses`, `soak`, `upkeep`. The full-size runs have [their own entry](full-size.md).
