@@ -3,7 +3,7 @@
 A model that had not seen the code read the README and `docs/concepts/architecture.md`, and then followed a packet, a request, a rule
 and an announcement through `src/`. It read those paths and the shared folders. Of the rest, the planner included, it read little
 beyond each header's opening comment. The question was whether one can go forward without doubling back. A second model later read
-all of `lab/` and `bench/`: see the last section.
+all of `lab/` and `bench/`, and a third tried the manual: see the last two sections.
 
 ## Where the reader had to double back
 
@@ -63,3 +63,24 @@ Fifteen modelled runs gave the same files before and after, byte for byte. Left 
 - The model and the application have the 99th percentile's z-score as 2.326 and 2.3263. One constant would change seeded results.
 - The model ends a `demand` at once where it works out the load on links, while its clients ramp down.
 - An empty scenario file runs the defaults, since a file names only what differs from them.
+
+## Operating it from the manual
+
+A model tester with only the README, `docs/` and the example `mesh.toml` put nginx and a small payments application behind Seawall,
+first by the tutorial and then by the deployment guide. The machines were network namespaces, the provider was a BIRD, and the
+daemons were started by hand. The package, the units and ACME were not tried.
+
+The tutorial worked as written. `seawall trace` led from the client's id to the cause of a reused key, a killed nginx worker, a full
+cap and a blocked path. Resolving a lost outcome and replacing the certificate worked. Through a gateway's restart, 240 payments on
+8 connections all got 201, with 240 charges and no reconnection. The slowest took 1.3 s.
+
+| Where the tester was stopped or misled | What the manual says now |
+| --- | --- |
+| Every request timed out, while `check` and `status` found nothing wrong. One cause was GRO on a veth, which the manual had. The other was checksum offload on the client's veth, which it lacked | Both are host settings, and the guide links to them at its first `curl` |
+| The application charged and died behind nginx, as the guide sets it up. nginx's 502 was stored as an answer, and `ledger lost` said that no outcome was lost | A section on how to find and resolve such keys |
+| With the application down, a new client had its connection refused. The tester expected 503 `no_application` and an id | The pages on services and tracing describe this |
+| A second `rules undo` blocked the path again | The page on rules warns of it |
+| `trace` found nothing just after the response, and found the request a second later | Try again in a second |
+| `ledger resolve` given a request's id said only that no request holds the key | It takes the key |
+
+Only the manual changed. `check` still says nothing about a veth's settings.
