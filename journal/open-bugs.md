@@ -50,7 +50,7 @@
 | --- | --- |
 | The mission with 40% on IPv6, seed 613 | 97.0% on time, with a p99.9 wait of 69 s. A second run gave 98.3% and 10 s |
 | The mission on seed 8202 | One hung connection in 1,219. It did not come again |
-| `test_the_cap_holds_when_a_gateway_reboots`, on full cores | 101 requests in a second, under a cap of 100. The likely cause is [the window before a crash](decisions/admission/cap-shares-and-door.md#limits-as-built) |
+| `test_the_cap_holds_when_a_gateway_reboots`, on full cores | 101 requests in a second, under a cap of 100. The likely cause is [the window before a crash](decisions/admission/cap-shares-and-door.md#limits-as-built), which [gives that figure](measurements/release-check.md#101-requests-under-a-cap-of-100) when it is provoked |
 | `over-cap` with HTTP/2, on full cores | 30 conflicts on unused keys, in a run that was invalid |
 | `scenarios/failures` | Only 91 to 94% of the cap was used under excess demand |
 
