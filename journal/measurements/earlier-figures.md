@@ -5,31 +5,31 @@ commit. Outcomes in the first table that name neither are of 0.1.0 or 0.2.0.
 
 | Target | Outcome | Figures |
 | --- | --- | --- |
-| The whole filter 10 times the kernel's maps, and under 100 ns | **missed**: 215 ns and 6.0 times on 8 cores, where the roofline is 125 to 150 ns | [filter.md](../../docs/internals/filter.md#figures) |
+| The whole filter 10 times the kernel's maps, and under 100 ns | **missed**: 215 ns and 6.0 times on 8 cores, where the roofline is 125 to 150 ns | [filter.md](figures-by-part.md#the-filter) |
 | Rule lookup twice xdp-filter | met in all runs but one, which gave 1.9 times | the same |
 | A SYN answered twice as fast as by the kernel's helper | met | the same |
 | The native filter at 50 million packets/s a core, and 900 million a machine | **missed** | the same |
-| Clean clients get through the fixed budgets at 67 million packets/s, and beside 430 forged handshakes/s | met, unless a flood forges them and repeats its SYNs | [budgets.md](../../docs/internals/budgets.md) |
+| Clean clients get through the fixed budgets at 67 million packets/s, and beside 430 forged handshakes/s | met, unless a flood forges them and repeats its SYNs | [budgets.md](../decisions/filter/budgets.md#every-budget) |
 | TLS requests a core on hot connections, twice wireguard-go and HAProxy | met | [below](#a-gateway-beside-nginx), of 0.4.0 |
 | A keyed request in the mission's shape at 1.25 times the CPU of nginx alone | met | the same |
 | A p99 of 25 ms beyond the claim; 90% of the peak at twice the load | both **missed** | the same |
 | An origin at 120,000 keyed requests/s over 1.3 million connections, on one machine | **not shown** | the same |
 | A new connection at 1.1 times nginx alone; 85% of linear to 12 cores | **missed**, at 1.5 times; met to 8 cores. Neither has been measured on 0.4.0 | |
-| A site at 1 million clean packets/s on 8 cores | met | [connections.md](../../docs/internals/connections.md#figures) |
-| A voter at 300,000 keys/s and 5 µs a key | the rate is met on two machines of three. The cost is **missed**, at 5.05 to 6.4 µs | [the store](../../docs/internals/ledger-store.md#figures) |
+| A site at 1 million clean packets/s on 8 cores | met | [connections.md](figures-by-part.md#connections) |
+| A voter at 300,000 keys/s and 5 µs a key | the rate is met on two machines of three. The cost is **missed**, at 5.05 to 6.4 µs | [the store](figures-by-part.md#the-ledgers-store) |
 | 12 bytes of memory a key, and voting 10 s after a crash | met | the same |
 | Under 9 KB an idle connection | met | [below](#a-gateway-beside-nginx), of 0.4.0 |
-| 600,000 flows arrive at a new site, and none is dropped | met | [connections.md](../../docs/internals/connections.md#figures) |
+| 600,000 flows arrive at a new site, and none is dropped | met | [connections.md](figures-by-part.md#connections) |
 | Stalls and closed flows at full size, on virtual time | met | the same |
-| 50,000 rule changes a second on a million rules | met; 250,000 is met on 20 cores, and missed on 8 | [rules.md](../../docs/operating/rules.md#figures) |
-| Steering | missed without help from upstream, and partly met with it | [steering.md](../../docs/internals/steering.md#figures) |
+| 50,000 rule changes a second on a million rules | met; 250,000 is met on 20 cores, and missed on 8 | [rules.md](figures-by-part.md#rules) |
+| Steering | missed without help from upstream, and partly met with it | [steering.md](figures-by-part.md#steering) |
 | 300,000 requests/s on separate machines | carried without the flood, but the targets for it are **missed** | [below](#on-separate-machines) |
 | The lab at 100 µs of CPU a request | **missed** | [lab.md](../../docs/lab/README.md#cpu-time) |
 | A site's control traffic does not grow from 60 sites to 300 | met | below |
 
 ## With and without `expect_continue`
 
-The lab runs the product's defaults. To try [`expect_continue`](../../docs/internals/cap.md#permits), give `--settings` a file with these lines:
+The lab runs the product's defaults. To try [`expect_continue`](../../docs/operating/capacity.md#slow-applications), give `--settings` a file with these lines:
 
 ```toml
 [gateway.service.payments]
@@ -93,8 +93,8 @@ Each run had 3 to 6 cores of a 32-core AMD EPYC virtual machine, whose host was 
 | `site-power-off`, the busiest of eight | 55, 47 and 45 s. 97.2%, 95.5% and 98.5% of moved connections survived | | 44 to 50 s |
 | `all-restart`, after 2 s without power | 75, 50 and 52 s | 25 s: [**missed**](../decisions/admission/a-backlog-after-an-outage.md#why-a-power-cut-of-2-s-still-costs-50) | 49 to 55 s |
 
-No run exceeded a cap, or ran a payment twice. Where demand was over the caps, [only 91 to 94%](../../docs/internals/cap.md#permits) of them was used, which breaks promise 3, as did 17 late refusals in one run of `slow-voter`.
-Promise 5 was broken by 17 to 42 [timeouts](../../docs/concepts/promises.md#timeouts) in `site-power-off`, whose clients wait no longer than the slowest route takes, and by two in one run of `all-restart`.
+No run exceeded a cap, or ran a payment twice. Where demand was over the caps, [only 91 to 94%](../../docs/operating/capacity.md#slow-applications) of them was used, which breaks promise 3, as did 17 late refusals in one run of `slow-voter`.
+Promise 5 was broken by 17 to 42 [timeouts](../../docs/lab/checks.md#timeouts) in `site-power-off`, whose clients wait no longer than the slowest route takes, and by two in one run of `all-restart`.
 
 ## Scenarios on 0.3.0
 
@@ -105,7 +105,7 @@ virtual machine, beside other runs. [The journal](cost-of-the-fixes.md) has the 
 | --- | --- | --- |
 | `mission`, on commit `851d91f` with seeds 611 to 616 | 98.7%, 98.8%, 98.8%, 98.7%, 98.9%, 98.5% | |
 | `slow-app` | 93.7%, 94.3%, 94.6% | |
-| `slow-app` without `expect_continue`, **which is the product's default** | **71.5%, 70.8%, 72.6%** | About 1,650 refusals, since a slow application [cannot then use its cap](../../docs/internals/cap.md#permits) |
+| `slow-app` without `expect_continue`, **which is the product's default** | **71.5%, 70.8%, 72.6%** | About 1,650 refusals, since a slow application [cannot then use its cap](../../docs/operating/capacity.md#slow-applications) |
 | `over-cap` | 82.8%, 82.7%, 83.3% | 97.6%, 97.5% and 97.5% of the cap used; 2,292, 2,315 and 2,114 answers of 503 |
 
 No run exceeded a cap or had a strict hang. All five promises were kept, but for 4 needless refusals in one run of `slow-app` without `expect_continue`. Another of those three
@@ -119,7 +119,7 @@ These have seed 731, at 1:2000 on 6 shared cores. None exceeded a cap.
 | `controller-lost`, which fills the cores | 51.8% | **3**: the cap unused in 5 spans, 70 late refusals or receipts, 2 needless refusals. **5**: 40 late resets |
 | `rule-failures`, which fills them too | 58.0% | **3**: one span at 92.6% of the cap, one refusal after 2.07 s |
 | Those two with `--set sites.count=8 --set rules.changes_per_s=2000` | 76.1%, 64.5% | |
-| `full-link`, twice. Its only site loses 85% of packets | 15.3%, 15.1% | **5**: 4 and 11 [timeouts without a reset](../../docs/concepts/promises.md#timeouts). Another 112 and 135 were never heard |
+| `full-link`, twice. Its only site loses 85% of packets | 15.3%, 15.1% | **5**: 4 and 11 [timeouts without a reset](../../docs/lab/checks.md#timeouts). Another 112 and 135 were never heard |
 | `retries`, whose clients wait 4 s | 86.1% | **5**: 4 timeouts without a reset |
 | `overwhelmed`, which fills the cores | 86.0%. Of 1,395 moved connections, 1,392 survived | None, but a run on 8 cores broke **5** twice |
 
@@ -251,7 +251,7 @@ seawall-lab node scenarios/full-size-faults.toml --out run-$I --machine $I --mac
 
 ## A gateway beside nginx
 
-[`bench-gateway`](../../docs/internals/gateway.md#figures) ran commit `f08f9924` and the first tree with shards, `69bbb6f`, in turn, three times each, on a 32-core AMD EPYC virtual machine.
+[`bench-gateway`](figures-by-part.md#the-gateway) ran commit `f08f9924` and the first tree with shards, `69bbb6f`, in turn, three times each, on a 32-core AMD EPYC virtual machine.
 Four instances ran side by side on cores of their own, and shared the caches and the disk. Each had `--seconds 1` and one row of these arguments:
 
 | Cores | Arguments |

@@ -154,5 +154,9 @@ A name that ends in `@2` is a second run with fewer neighbours, and both are lis
 | `regional` | 98.55% | 100.00% | 1404 of 1404 | 147 | 3: 1 x late refusal |
 | `rule-skew` | 93.04% | 99.91% | 1560 of 1560 | 158 |  |
 | `shared-uplink` | 92.74% | 99.40% | 477 of 477 | 162 | 3: 1 x cap left unused; 3: 50 x conflict on an unused key; 3: 41 x needless refusal |
+| `machine-loss` | 67.94% | 97.89% | 3737 of 3750 | 177 | 2: 3 x every site withdrawn; 2: 47 x not acknowledged; 3: 47 x SYN ignored; 3: 161 x conflict on an unused key; 3: 243 x excess kept waiting; 3: 2 x half-accepted; 3: 403 x late refusal; 3: 709 x needless refusal; 3: 7 x refusal used up the key; 5: 15 x hang; 5: 7 x strict hang INVALID RUN: the lab delivered only 97.6% of the flood that the links would have let through: raise --flood-scale|
+| `pulses` | 97.25% | 100.00% | 289 of 289 | 232 | 2: 96 x not acknowledged; 3: 4 x needless refusal |
+| `failures/all-restart-later` | 18.34% | 80.23% | 2301 of 2308 | 151 | 3: 11 x SYN ignored; 3: 11 x cap left unused; 3: 2250 x excess kept waiting; 3: 443 x half-accepted; 3: 5519 x late refusal; 3: 40 x needless refusal; 5: 26 x late reset; 5: 1 x strict hang |
+| `upkeep` | 97.36% | 99.95% | 0 of 0 | 182 | 2: 40 x not acknowledged; 3: 3 x needless refusal |
 
-Not played here: `failures/all-restart-later`, `failures/in-turn`, `failures/site-power-off-later`, `machine-loss`, `pulses`, `soak`, `upkeep`. The full-size runs have [their own entry](full-size.md).
+Not played here: `failures/in-turn`, `failures/site-power-off-later`, `soak`. The full-size runs have [their own entry](full-size.md).
