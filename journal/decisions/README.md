@@ -139,6 +139,7 @@ Each decision is current unless it is marked as superseded.
 ## The transport between nodes
 
 - [Batching by the round trip and by load](mesh/batching-by-round-trip.md)
+- [Fewer shards and longer turns in a large mesh](mesh/turns-in-a-large-mesh.md)
 - [Many senders and receivers under one session](mesh/lanes.md)
 - [One cipher class for the mesh and for TLS records](mesh/one-aead.md)
 - [Everything between nodes is sealed UDP on one port](mesh/one-udp-transport.md)
