@@ -51,6 +51,9 @@ struct ApplicationSettings {
   /// At each origin, like the next. 0 is no limit of its own. For passthrough, both count connections.
   std::uint32_t max_in_flight = 0;
   std::uint32_t max_rps = 0;
+  /// Confirms each request early, so that a slow server can use its cap. It is off because many servers
+  /// mishandle `Expect`. Turn it on for one that answers it at once. See
+  /// journal/decisions/admission/proof-that-a-request-was-read.md.
   bool expect_continue = false;
   /// Lets any slow server use about 97% of the cap. It is off because a server that was frozen then wakes to
   /// more than the cap. Turn it on for one that bears that, and not `expect_continue`.
@@ -77,8 +80,11 @@ struct GatewaySettings {
   double application_timeout_s = 75;
   double drain_s = 30;
   std::string account_header;
-  std::optional<Path> access_log;  ///< A relative path is below the state directory.
-  std::vector<Prefix> partners;    ///< Never slowed down or banned.
+  /// Lets `seawall trace` tell a request's whole story. It is off because it writes 400 bytes a request. Turn
+  /// it on where a disk can spare that. A relative path is below the state directory. See
+  /// journal/decisions/operation/request-ids.md.
+  std::optional<Path> access_log;
+  std::vector<Prefix> partners;  ///< Never slowed down or banned.
   std::vector<Prefix> shown_addresses;
   std::vector<IpAddress> hidden_addresses;  ///< Besides those that the mesh's description names.
   std::map<std::string, ApplicationSettings> services;
