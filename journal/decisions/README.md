@@ -112,6 +112,7 @@ Each decision is current unless it is marked as superseded.
 ## Steering
 
 - [The planner's limits are constraints](steering/limits-that-are-not-prices.md)
+- [Steering when clients fill links too](steering/clients-own-load.md)
 - [What each of the planner's constants is worth](steering/steering-constants.md)
 - [Distant damping, and an attacker who aims](steering/steering-distant-damping.md)
 - [Floods from one region, real graphs and silent sites](steering/steering-regional.md)

@@ -3,8 +3,8 @@
 `scenarios/full-size.toml` at `--scale 1 --flood-scale 100` is 300,000 keyed requests a second over 4 million connections. The best run before this entry
 carried a fifth of that, with no flood and no fault.
 
-**The goal is missed.** With 30 gateways in place of 15, the mesh carried the full load through four faults, 91.5% on time. Under the flood it was about 76%.
-Each row is one run on seed 1, on 8-core AMD EPYC virtual machines that share their hosts with others.
+**The goal is missed.** With 30 gateways in place of 15, the [best run](#judged-under-the-flood) under the flood was valid and 91.4% on time, and broke promises 3 and 5.
+Each row is one run, on seed 1 unless it says otherwise, on 8-core AMD EPYC virtual machines that share their hosts with others.
 
 | Machines | Requests/s | Gateways | Flood | Result |
 | --- | --- | --- | --- | --- |
@@ -15,6 +15,10 @@ Each row is one run on seed 1, on 8-core AMD EPYC virtual machines that share th
 | 70 | 300,000 | 30 | No | Collapsed to 16%. Stopped |
 | 68 | 300,000 | 30 | No | Valid, 91.5% on time. Promises 2, 3 and 5 broken |
 | 68 | 300,000 | 30 | Yes | Ran to its end at about 76%. Not judged |
+| 24 | 60,000 | 9 | Yes | Invalid, 72.9% on time |
+| 70 | 300,000 | 30, of 11 shards | Yes | Collapsed to 5%. Stopped |
+| 70 | 300,000 | 30 | Yes | Invalid, 65.6% on time. Promises 2, 3 and 5 broken |
+| 94 | 300,000 | 30 | Yes | Seed 2. Valid, 91.4% on time. Promises 3 and 5 broken |
 
 ## One machine is full at 40,000 a second
 
@@ -253,15 +257,79 @@ While 4 million clients connected, before the run, it refused 1.5 million of 2.1
 `StallWatch::sweep` was 3.3% of a full gateway's machine, and now walks lists of the troubled flows only. I did not measure that gain by itself.
 Orphan files, spent ports and copies of certificates were not among the first 50 entries of a gateway's profile, and socket memory took 0.3%.
 
+## What changed before the last runs
+
+Full links explain up to 10 of the 24 points that the flood run lost, and its mesh [had never been shaped](../decisions/steering/clients-own-load.md). Gateways then became cheaper, and steering learnt to relieve a site that is short of CPU.
+The lab's clients also stopped retrying 30 s after a run's end, since one request could hold up the verdict for four minutes.
+
+**Is a fifth of the load 95% on time under the same flood?** On 24 machines the run was invalid, for two faults of the lab. I had put all applications and controllers on one machine, which had four cores stolen for three minutes.
+And each site had one queue at that rate, so one thread had to make all of its flood. Sites now get queues for their flood too.
+
+## Gateways that are all short of CPU
+
+By mistake, my first full-size build lacked the cheaper gateway, and had 11 shards on 8 cores. It fell from 95% on time to 48% before the flood began, and to 5% by 42 s.
+
+| Seconds | 5 | 30 | 60 |
+| --- | --- | --- | --- |
+| Gateways that took all new connections | 30 | 0 | 0 |
+| Clients asked to reconnect so far | 26,000 | 571,000 | 2,300,000 |
+| Requests a second since the column before | | 248,000 | 146,000 |
+
+A late shard closes connections so that their clients go elsewhere. That seems to feed itself when no gateway has room, since each comes back with a handshake. **It is not mended.**
+
+## Judged under the flood
+
+```sh
+seawall-lab node scenarios/full-size.toml --out run-$I --machine $I --machines $ALL --start $T --scale 1 --flood-scale 100 \
+  --seed 2 --set origins.gateways=10 --place clients+sites=60,gateways=30,applications=3,controllers=1
+```
+
+Both runs had the product's default settings, and an application that does not say `100 Continue`. Seed 1 came first, with clients and sites on 36 machines.
+There the lab's sockets overflowed on 13 of the 22 machines that had several sites, and on none of the 14 that had one. So seed 2 asked **whether a machine for each site lifts the score**.
+It ran commit `27baf5b5`, which also keeps a starved site from collapsing under its own replies. Seed, machines and code all differ, so I cannot say what each gained.
+
+| | Seed 1, 70 machines | Seed 2, 94 machines |
+| --- | --- | --- |
+| Valid | No: the lab delivered 80% of the flood | Yes, at 299,642 requests/s |
+| On time | 65.6% | 91.4% |
+| The model's score for a planner that knows everything | 97.1% | 93.1% |
+| Answered | 95.13% | 99.99% |
+| Wait at the median, p99 and p99.9 | 0.47, 236 and 388 s | 0.39, 14 and 36 s |
+| Promises 1 and 4 | Kept | Kept, in 106 million and 1.8 billion cases |
+| Promise 2 | 28 writes were acknowledged late | Kept |
+| Promise 3 | 6.0 million violations | 111,587 in 109 million cases: 78,431 needless refusals, 30,943 long waits, 2,205 late refusals and 8 others |
+| Promise 5 | 2.7 million violations | 85 hangs and 139 late resets. Of 3,377,408 connections that moved, 195 were lost |
+| Sites that were ever short of CPU | 35 | 9 |
+| Cores at gateways, sites and controllers | 114, 48 and 1.4 | 106, 52 and 1.6 |
+| Cores of the lab | 102 | 110 |
+| The median and the busiest machine, in one reading from outside | 75 and 94% | 64 and 94% |
+| From the end to the verdict | Over 7 minutes | Under 3 |
+
+The lab gives p99 for each second, and p99.9 only for the whole run. These are p99 in the median second and in the worst.
+
+| Seconds | Event | Seed 1: on time | p99 | Seed 2: on time | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 20 | None | 89.8% | 12 and 31 s | 90.8% | 8.4 and 10 s |
+| 20 to 80 | The flood begins | 71.5% | 60 and 180 s | 90.4% | 8.6 and 12 s |
+| 80 to 130 | Routes shift 15% | 66.9% | 233 and 238 s | 93.1% | 3.1 and 4.3 s |
+| 130 to 200 | The busiest site loses power | 58.8% | 250 and 266 s | 84.6% | 21 and 36 s |
+| 200 to 240 | A gateway loses power and its disk | 63.7% | 274 and 294 s | 95.7% | 2.0 and 6.6 s |
+| 240 to 300 | The leading controller is killed | 59.5% | 274 and 294 s | 96.0% | 3.1 and 5.8 s |
+
+Seed 1 did not recover when the flood ended. Steering made 296 changes there, against 42 on seed 2, so the relief of starved sites may have passed their load around.
+
+The machines still limited seed 2. It lost 9% before any flood, while three gateways each had about three cores stolen. A tenth of all readings showed over two cores stolen.
+Five or more machines also fell silent for a second. The judge takes that for a power cut, which excuses some refusals and resets near it.
+
+On seed 2 the largest gateway's memory went from 3.09 to 3.25 GB, and rose by only 20 MB in the last two minutes. Sites stayed between 0.73 and 0.84 GB, and controllers under 0.43 GB.
+On seed 1 the largest gateway reached 4.0 GB and was still growing. **Disks did not level off**, since no key expires in five minutes: the fullest gateway's grew by 4.5 GB a minute, to 23 GB.
+
 ## What is left
 
-- **A gateway must cost about half as much.** Fifteen on 8-core machines have about 5.5 cores each, or 220 µs a request with one of them lost. The goal of 66 cores asks the same. Each took 364 to 391 µs at 10,000 requests a second.
-- **The ledger wrote 1.65 KB a key at each origin.** Fifteen gateways would each write 32 GB in the run. No run was long enough to show disks or memory levelling off.
-- **A site that is short of CPU is not relieved.** It refused up to 99% of SYNs for minutes, and steering does not know.
-- Seed 2, `sites.machines=2` and power cuts of whole machines were not run.
+- **A gateway must cost 220 µs a request** for fifteen of 8 cores to do, or to meet the goal of 66 cores. It takes 354 µs, down from 391.
+- Gateways that are all short of CPU lose much of their throughput.
+- Three retries of requests that had never run got 409. The two that I read had been refused with `ledger_unavailable`, got `key_running` over a second later, and ran at their next try.
+- `sites.machines=2` was not run. The lab puts both on one machine, and machines with two sites were the limit.
+- No run was long enough to hold a full retention of keys.
 
-At these costs, a million requests a second would take 390 cores at gateways and 144 at sites. A mesh has at most 32 gateways, so each would need 16 cores or more, and would write 9 GB a minute.
-
-## A fifth of the load under the same flood
-
-**Is a run with CPU to spare 95% on time, and does it keep the promises?** 60,000 requests a second on default settings ask that on 24 machines.
+At seed 2's costs, a million requests a second would take 354 cores at gateways and up to 174 at sites. A mesh has at most 32 gateways, so each of 30 would need 16 cores or more, and would write 10 GB a minute.
