@@ -105,8 +105,9 @@ http::Json Context::call_local(const std::string& method, const std::string& pat
   http::Response response = http::Client(socket).send(make_request(method, path, query, body), kCallTimeout);
   if (response.status == 0) {
     const bool is_shut_out = ::access(socket.c_str(), W_OK) != 0 && errno == EACCES;
-    throw Error("no daemon answers at {}; {}", socket.string(),
-                is_shut_out ? "run this with sudo" : "start it, or see --runtime");
+    throw Error(
+        "no daemon answers at {}; {}", socket.string(),
+        is_shut_out ? "run this with sudo" : "start it, or give its folder as in `seawall --runtime FOLDER`");
   }
 
   return http::Json::parse(require_success(std::move(response)).body);

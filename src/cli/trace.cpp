@@ -120,7 +120,8 @@ void print_story(const Story& story) {
   for (const auto& [gateway, reason] : story.gaps)
     gaps.push_back({fmt::format("{} may have more: {}", gateway, reason)});
   if (story.requests.empty()) {
-    fmt::print("No access log has it. A request is logged when it ends, unless its gateway dies first.\n");
+    fmt::print(
+        "No access log has it. A request is logged just after it ends, unless its gateway dies first.\n");
     return print_tables({gaps});
   }
   print_table(kinds);

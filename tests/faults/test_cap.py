@@ -199,8 +199,7 @@ def test_the_cap_holds_when_a_gateway_whose_disk_was_full_restarts_late(reboots)
     assert fullest_second() <= CAP
 
 
-@pytest.mark.parametrize("frozen, also_restarted", [("process", "s1"), ("server", "c-1")])
-def test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own(frozen, also_restarted):
+def reboot_with_no_record(frozen, also_restarted, seconds_after_the_freeze):
     """As after a disk has hung or been replaced. One of the two nodes that have a copy loses it too."""
     mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081) if frozen == "server" else (8080,))],
                 extra="[gateway.service.payments]\nexpect_continue = true\n")
@@ -210,15 +209,28 @@ def test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own(frozen, 
     with excess_demand(30):
         time.sleep(3)
         server.freeze()
-        time.sleep(2)
+        time.sleep(seconds_after_the_freeze)
         mesh.kill("a1", also_restarted)
         sh("rm -rf /run/a1 state-a1/unread state-a1/unconfirmed")
         time.sleep(2)
         mesh.start("a1", also_restarted)
         time.sleep(20)
         server.thaw()
+    return mesh
+
+
+@pytest.mark.parametrize("frozen, also_restarted", [("process", "s1"), ("server", "c-1")])
+def test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own(frozen, also_restarted):
+    mesh = reboot_with_no_record(frozen, also_restarted, 2)
     assert fullest_second() <= CAP
     assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20)
+
+
+@pytest.mark.open_bug("other nodes' copies of the record lack the last 0.25 s of requests")
+def test_the_cap_holds_when_a_gateway_reboots_just_as_a_server_freezes():
+    reboot_with_no_record("server", "c-1", 0.3)
+    with excused_if(fullest_second() <= 1.25 * CAP):
+        assert fullest_second() <= CAP
 
 
 def test_the_cap_holds_when_a_server_that_seems_to_have_lost_power_reads_on():

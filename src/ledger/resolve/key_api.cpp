@@ -48,7 +48,9 @@ bool may_be_anothers(const NamedKey& named, const Views& views) {
 
 /// In all scopes or in none. Returns the refusal, if any.
 std::optional<Response> resolve(const Views& views, const Resolution& resolution) {
-  if (views.empty()) return Response::error(409, "no request holds this key, so nothing was changed");
+  if (views.empty())
+    return Response::error(
+        409, "no request holds this key, so nothing was changed; `seawall trace ID` shows a request's key");
   if (all_show(views, resolution))
     return Response::error(409, "the key is so already, and nothing was changed");
   for (const KeyView& view : views) {
