@@ -15,6 +15,8 @@
 | Store | One panic of etcd is unexplained, and has not come again |
 | Refusals | A few stray refusals were never traced. Starved machines can be taken for dead. On full cores, [resets came late](bugs/admission/recovery-on-full-cores.md) after an outage |
 | Hiding and security | [See why](decisions/hiding/what-hiding-and-filtering-cannot-do.md) host names pass, and more |
+| Refusals | A merchant that cannot open more connections can be banned when the mesh is full. A bot with 100 streams is not banned, and if it first has a new mesh to itself, a newcomer is only 38 to 51% on time |
+| Sites | A lasting shortage of CPU counts as an attack, and turns on upstream policers |
 | Sites | [Some cards](decisions/site/what-a-site-cannot-know.md) hide headers from the filter. A test needs such a card |
 
 [The judges](decisions/lab/what-the-judges-allow.md) still allow things that the promises do not. [The work that was set aside](decisions/project/unreleased-work.md) names a few more bugs.
@@ -50,8 +52,7 @@
 | --- | --- |
 | The mission with 40% on IPv6, seed 613 | 97.0% on time, with a p99.9 wait of 69 s. A second run gave 98.3% and 10 s |
 | The mission on seed 8202 | One hung connection in 1,219. It did not come again |
-| `test_the_cap_holds_when_a_gateway_reboots`, on full cores | 101 requests in a second, under a cap of 100. The likely cause is [the window before a crash](decisions/admission/cap-shares-and-door.md#limits-as-built), which [gives that figure](measurements/release-check.md#101-requests-under-a-cap-of-100) when it is provoked |
 | `over-cap` with HTTP/2, on full cores | 30 conflicts on unused keys, in a run that was invalid |
 | `scenarios/failures` | Only 91 to 94% of the cap was used under excess demand |
-
-The lab's judge starts a stream's 2 s when its turn comes, so it does not see [streams that wait too long in line](measurements/independent-check.md).
+| `scenarios/http2.toml` | One HTTP/1.1 request waited 2.02 s during a gateway's hand-over, where promise 3 allows 2 |
+| `bench-gateway --only origin --gateways 10 --gateway-cores 21` | No request was answered in six runs. The benchmark may not wait long enough for 30 voters |
