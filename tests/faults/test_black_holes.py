@@ -220,9 +220,19 @@ def gets_a_byte_through(client, seconds):
     return until(lambda: not any(fcntl.ioctl(client.sock, termios.TIOCOUTQ, bytes(4))), seconds)
 
 
+def replies_avoid(mesh, gateway, site):
+    sent = 'site_reply_packets_total{outcome="sent"}'
+    before = mesh.metrics(site)[sent]
+    for _ in range(10):
+        mesh.client_of(gateway).close()
+    return mesh.metrics(site)[sent] == before
+
+
 def test_a_site_whose_withdrawal_is_lost_passes_nothing_by_old_rules():
     mesh = announced(two_sites(origins={"a": ["a1"], "b": ["b1"], "c": ["c1"]}))
     mesh.router.force_route(1)
+    # Replies leave by s2 until s1 has found its router, and s2 would reset those clients once a1 is cut off.
+    require(until(lambda: replies_avoid(mesh, "a1", "s2"), 20), "replies still leave by s2")
     blocked, other = mesh.client_of("a1"), mesh.client_of("a1")
     drop("router", "ip saddr 198.18.1.2")
     sh("ip link add island up type bridge; ip link set to-s1 master island; ip link set to-a1 master island")
