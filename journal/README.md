@@ -29,11 +29,11 @@ The journal records why Seawall is built as it is: each problem, the options wit
 - [The full-size run](measurements/full-size.md)
 - [Request floods written blind](measurements/further-floods.md)
 - [An independent check of the promises](measurements/independent-check.md)
-- [The check of 0.4.0 before its release](measurements/release-check.md)
 - [What the lab, HTTP/2 and an upgrade cost](measurements/lab-and-http2-costs.md)
-- [Power cuts that drop unsynced writes](measurements/power-cuts.md)
 - [Playing real customers](measurements/playing-real-customers.md)
+- [Power cuts that drop unsynced writes](measurements/power-cuts.md)
 - [Release 0.4.0, measured](measurements/release-0.4.0.md)
+- [The check of 0.4.0 before its release](measurements/release-check.md)
 - [A light soak on the present ledger](measurements/soak-on-the-present-ledger.md)
 - [Where the first release stood](measurements/starting-figures.md)
 

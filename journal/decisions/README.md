@@ -34,10 +34,10 @@ Each decision is current unless it is marked as superseded.
 - [Knowing that a request was read](admission/knowing-that-a-request-was-read.md)
 - [One order of sources](admission/one-order-of-sources.md)
 - [Proof that a request was read](admission/proof-that-a-request-was-read.md)
+- [Relieving a site that is short of CPU](admission/relieving-a-site.md)
 - [Sharing scarce room by traits](admission/sharing-by-traits.md)
 - [Shedding must cost less than answering](admission/shedding-cheaply.md)
 - [Overload when one role is short of CPU](admission/shortage-of-cpu.md)
-- [Relieving a site that is short of CPU](admission/relieving-a-site.md)
 - [Showing a request flood, and shedding its sources](admission/showing-and-shedding-floods.md)
 - [Telling bots from merchants](admission/telling-bots-from-merchants.md)
 - [Whose waiter gets the next permit](admission/turns-among-shards.md)
@@ -111,8 +111,8 @@ Each decision is current unless it is marked as superseded.
 
 ## Steering
 
-- [The planner's limits are constraints](steering/limits-that-are-not-prices.md)
 - [Steering when clients fill links too](steering/clients-own-load.md)
+- [The planner's limits are constraints](steering/limits-that-are-not-prices.md)
 - [What each of the planner's constants is worth](steering/steering-constants.md)
 - [Distant damping, and an attacker who aims](steering/steering-distant-damping.md)
 - [Floods from one region, real graphs and silent sites](steering/steering-regional.md)
@@ -140,10 +140,10 @@ Each decision is current unless it is marked as superseded.
 ## The transport between nodes
 
 - [Batching by the round trip and by load](mesh/batching-by-round-trip.md)
-- [Fewer shards and longer turns in a large mesh](mesh/turns-in-a-large-mesh.md)
 - [Many senders and receivers under one session](mesh/lanes.md)
 - [One cipher class for the mesh and for TLS records](mesh/one-aead.md)
 - [Everything between nodes is sealed UDP on one port](mesh/one-udp-transport.md)
+- [Fewer shards and longer turns in a large mesh](mesh/turns-in-a-large-mesh.md)
 
 ## Commands, status and alerts
 
