@@ -4,7 +4,9 @@ import csv
 import ipaddress
 import json
 import random
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from rig.mesh import Mesh
 from rig.shell import now, require, sh
@@ -12,18 +14,18 @@ from rig.shell import now, require, sh
 CURL = "curl -sS --fail-with-body --cacert profiles/admin/ca.pem --cert profiles/admin/node.pem --key profiles/admin/node.key"
 
 
-def timed(name, command):
+def timed(name: str, command: str) -> str:
     began = now()
-    text = sh(command)
+    text: str = sh(command)
     print(f"{name}: {now() - began:.2f} s")
     return text
 
 
-def time_rules(mesh, cli, count):
-    def api(method, path, words=""):
+def time_rules(mesh: Mesh, cli: Callable[[str], str], count: int) -> None:
+    def api(method: str, path: str, words: str = "") -> Any:
         return json.loads(timed(f"{method} {path}", f"{CURL} -X {method} {words} 'https://{mesh.address['c-1']}:7443/v1/{path}'"))
 
-    def require_rules(wanted):
+    def require_rules(wanted: int) -> None:
         total = mesh.json("rules list --list feed --limit 1")["total"]
         require(total == wanted, f"the list has {total} rules, and not {wanted}")
 
@@ -45,28 +47,28 @@ def time_rules(mesh, cli, count):
     require(len(api("GET", "rules?list=feed&limit=250000")["rules"]) == min(count, 250_000), "the page is short")
 
 
-def time_lost_outcomes(mesh, cli, count):
+def time_lost_outcomes(mesh: Mesh, cli: Callable[[str], str], count: int) -> None:
     mesh.lose(f"key-{n}" for n in range(count))
     cli("ledger show key-0")
     cli("ledger resolve key-0 not-run")
     cli("ledger lost --csv >lost.csv")
     with open("lost.csv", newline="") as listed, open("filled.csv", "w", newline="") as filled:
         rows = csv.DictReader(listed)
-        writer = csv.DictWriter(filled, rows.fieldnames)
+        writer = csv.DictWriter(filled, rows.fieldnames or [])
         writer.writeheader()
         writer.writerows(row | {"outcome": "not-run"} for row in rows)
     result = json.loads(cli("ledger resolve-all filled.csv --json"))
     require((result["resolved"], result["still_lost"]) == (count - 1, 0), result)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rules", type=int, default=1_000_000)
     parser.add_argument("--lost", type=int, default=10_000)
     options = parser.parse_args()
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
 
-    def cli(words):
+    def cli(words: str) -> str:
         return timed(words, f"{mesh.program} --config profiles/admin {words}")
     time_rules(mesh, cli, options.rules)
     time_lost_outcomes(mesh, cli, options.lost)
