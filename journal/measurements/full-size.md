@@ -19,6 +19,7 @@ Each row is one run, on seed 1 unless it says otherwise, on 8-core AMD EPYC virt
 | 70 | 300,000 | 30, of 11 shards | Yes | Collapsed to 5%. Stopped |
 | 70 | 300,000 | 30 | Yes | Invalid, 65.6% on time. Promises 2, 3 and 5 broken |
 | 94 | 300,000 | 30 | Yes | Seed 2. Valid, 91.4% on time. Promises 3 and 5 broken |
+| 37 | 60,000 | 9 | Yes | Void: the clients were not ready within the 85 s that I left them |
 
 ## One machine is full at 40,000 a second
 
@@ -331,5 +332,6 @@ On seed 1 the largest gateway reached 4.0 GB and was still growing. **Disks did 
 - Three retries of requests that had never run got 409. The two that I read had been refused with `ledger_unavailable`, got `key_running` over a second later, and ran at their next try.
 - `sites.machines=2` was not run. The lab puts both on one machine, and machines with two sites were the limit.
 - No run was long enough to hold a full retention of keys.
+- No rate on separate machines has yet been valid and 95% on time under this flood. The second try at 60,000 a second was void, so it did not test the added queues either.
 
 At seed 2's costs, a million requests a second would take 354 cores at gateways and up to 174 at sites. A mesh has at most 32 gateways, so each of 30 would need 16 cores or more, and would write 10 GB a minute.
