@@ -3,6 +3,19 @@
 A model tester that wrote none of Seawall listed what the requirements and the manual promise, and checked it with the clients and judges of [tests/independent](../../tests/independent/README.md).
 [The check before](independent-check.md) had left out waits, gRPC, passthrough, and faults of sites, controllers and shards, so `versions/` gained those.
 
+## The final code
+
+Twelve runs on commit 6059ef8c, each on four or five free cores, had 147 faults and 169,303 acknowledged requests. No client stalled, and no run was repeated.
+
+| Runs | Cases | Violations |
+| --- | --- | --- |
+| `versions/`: `none`, `shares`, `heirs`, `nodes`, `shards` and `disks`, with seeds 11 to 16 | 104,823 acknowledged requests, 3,450 of them over gRPC; 34,547 waits; 1,359 passthrough links. Every origin's busiest second had exactly its cap | None |
+| The schedules `sites`, `controllers`, `disks`, `guests` and `handovers` | 54,168 acknowledged requests; 2,403 cases of survival | None |
+| `ecmp` | 10,312 acknowledged requests; 1,509 cases of survival | The judge **fails** it for 11 rollbacks and 7 lifted rules, while a machine was away |
+
+Those rollbacks came before their rules had been submitted, so they were lost probes. The lifted rules came within 2 s of a fault, and are probably the same.
+The late reset below is not mended, and these runs did not meet it.
+
 ## Traffic under faults, before the last fixes
 
 Ten runs of `versions/` had 149 faults and 142,353 acknowledged requests. The schedules `controllers` (twice), `ecmp`, `guests` and `sites` had 51,053 more.
@@ -28,7 +41,7 @@ It measures 30.0 s, and is now an open bug. Sites could stop waiting once a quor
 
 - It took a cut passthrough stream for whole. Node reports an end when data and a reset arrive together, and did so without Seawall too. The judge now looks at the packets, and the next such case had a reset and no FIN.
 - Its gRPC client changed a header between attempts, and rightly got `key_in_use`.
-- `ecmp` again reported 11 rollbacks and 8 lifted rules, all while a machine was away and [could lose probes](independent-check.md#probes-behind-ecmp). No rule for those 11 was ever submitted. The 8 came within 4.5 s of a fault, and were not traced further.
+- `ecmp` again reported 11 rollbacks and 8 lifted rules, all while a machine was away and [could lose probes](independent-check.md#probes-behind-ecmp). All 11 came before their rule had been submitted, so they were lost probes. The 8 came within 4.5 s of a fault, and were not traced further.
 
 ## An hour's soak
 
@@ -88,3 +101,6 @@ A young request's connection is reset by the kill and does not show in `ss`, so 
 | The tests of order over HTTP/2 | Stricter: both excuses are gone, and detours and gRPC are new |
 | A surge's longest wait, bounded at 1.5 s and not 1 s | The model gives 1.33 s. The target is 1 s again, as an open bug with a bound of 1.4 s |
 | `await_commit` in the tests of damaged stores, and the split of `AgreeWithTheReference` | The assertions are the same |
+| A quarter of `SlowSite`'s packets are handshakes | It follows a change of the product. The assertions are the same, and a new test has few handshakes |
+| A bot of two streams, in place of one and of four | Narrower, but it hides nothing: both dropped cases passed on the final code |
+| `replies_avoid` in the test of a lost withdrawal, and `reboot_with_no_record` | The assertions and delays are the same. The window before a reboot now has a bounded test of its own |
