@@ -104,3 +104,6 @@ A young request's connection is reset by the kill and does not show in `ss`, so 
 | A quarter of `SlowSite`'s packets are handshakes | It follows a change of the product. The assertions are the same, and a new test has few handshakes |
 | A bot of two streams, in place of one and of four | Narrower, but it hides nothing: both dropped cases passed on the final code |
 | `replies_avoid` in the test of a lost withdrawal, and `reboot_with_no_record` | The assertions and delays are the same. The window before a reboot now has a bounded test of its own |
+| The lab's clients give up on an attempt that fails over 30 s after a run's end | No score can rise, and that attempt is still judged. A few late retries are no longer cases |
+| The model counts clean load and its retransmissions | Only where clients are weighted. No bound of a test changed |
+| `ShardsNeeded` expects 11 shards only on 32 cores | It follows a change of the product, and a new test covers fewer cores |
