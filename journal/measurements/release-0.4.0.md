@@ -55,6 +55,39 @@ The benchmark threw those replies away, and so got no vote. It now releases them
 And the quiet run lost three points. At 1:10000 each origin's cap is 12 requests a second, so I suspect the way that so small a cap is divided among gateways and shards, but have not shown it.
 Its first run, which the host disturbed, also broke promise 3 seven times and promise 5 once. At 1:2000 the same scenario is 99.79% on time.
 
+## The gateway
+
+The same `bench-gateway --seconds 1` measured `69bbb6f`, the first tree with shards, and `e2955865`, in turn and three times each. Four groups ran side by side, and were stopped after 176 s.
+
+| Cores | `--only` |
+| --- | --- |
+| 14 | `cost,latency,overload --gateway-cores 2 --connections 40000 --sites 16 --rate 11000` |
+| 6 | `mission --gateway-cores 1 --connections 20000 --sites 4 --rate 5000` |
+| 6 | `small,large`, then `idle --gateway-cores 2 --connections 60000 --sites 4`, and then for `e2955865` the kinds of traffic below |
+| 6 | `slow-shard`, `storm` and `slow-site` |
+
+| | `69bbb6f` | `e2955865` | Target |
+| --- | --- | --- | --- |
+| Keyed requests a second on two cores | 16,319, 13,436, 16,265 | 17,298, 18,199, 18,429 | |
+| µs for each | 145, 179, 149 | 124, 125, 123 | |
+| nginx's µs in the same run | 86, 95, 104 | 112, 109, 105 | |
+| Times nginx | 1.68, 1.89, 1.44 | 1.11, 1.15, 1.18 | 1.25 |
+| Times nginx behind wireguard-go | 1.42, 1.27, 1.09 | 0.85, 0.93, 0.73 | 0.7: **missed** |
+| p99 beyond the claim at 70% load, ms | 29, 20, 63 | 71, 59, 99 | 25: **missed** |
+| µs a request at 16 lightly loaded sites | 163, 197, 177 | 160, 157, 150 | |
+| Share of the peak at twice the load | 0.69, 0.98, 0.77 | 0.80, out of time, 0.72 | 0.9: **missed** |
+| The same for a shard that is short of CPU | 0.61, 0.71, 0.48 | 0.74, 0.76, 0.94 | 0.9: **missed** twice |
+| Its share of 80% of the peak, 10 s later | 0.91, 0.70, 0.76 | 0.90, 1.06, 1.00 | 0.97: **missed** once |
+| Share of the peak at twice the load, for a site that is short of CPU | 0, 0, 0 | 0.89, 1.08, 1.03 | 0.9: **missed** once |
+| Failed in a reconnect storm | 14, 66, 19 | 0, 0, 0 | 0 |
+| What the storm adds to p99, ms | 501, 634, 487 | -90, 82, 105 | 100: **missed** once |
+| Small responses, times wireguard-go and HAProxy | 2.51, 2.35, 2.37 | 2.32, 2.49, 2.20 | 2 |
+| 16 KB responses, times HAProxy alone | 0.30, 0.27, 0.31 | 0.42, 0.45, 0.54 | 0.5: **missed** twice |
+| An idle connection, KB | 1.72, 1.68, 1.63 | 1.76, 1.81, 1.84 | 9 |
+
+The ratio to nginx is met, but nginx happened to be slower in the new commit's runs. Against its median over all six, 104.5 µs, the ratio is 1.19, and against its best, 1.44.
+The p99 is worse than before, at a load that is about a tenth higher.
+
 ## Kinds of traffic, and commands
 
 `bench/features/run traffic --exchanges 40`, on commit `39c5cab3` and a heavily loaded machine. These are µs of CPU at three gateways together, as the median of three rounds.
@@ -65,7 +98,14 @@ Sixteen Python clients ask slowly, so waking up is most of each figure, and only
 | 600 B | 615 | 480 | 1,723 | 1,128 | 160 | 362 | 1,389 |
 | 60 KB | 829 | 908 | 3,026 | 1,927 | 551 | 1,124 | 1,808 |
 
-The oddest figure is passthrough with large responses, which costs more than parsing, searching and encrypting them. I did not find the cause.
+That made passthrough look dearer than HTTP for large responses, but it was the load. These are the three runs of `e2955865` on the quiet machine, with `--exchanges 100`:
+
+| Response | No key | IPv6 | New key | Replay | WebSocket | Passthrough | Detour |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 600 B | 239, 329, 262 | 224, 270, 258 | 766, 907, 733 | 394, 460, 394 | 99, 94, 97 | 208, 205, 196 | 487, 556, 441 |
+| 60 KB | 552, 689, 636 | 662, 653, 682 | 1,738, 2,130, 1,976 | 851, 961, 922 | 557, 528, 562 | 562, 546, 597 | 1,268, out of time, 1,155 |
+
+A new key wakes three gateways and a detour two, which fits their cost. I changed nothing.
 
 `bench/features/run commands` found nothing that grows badly, and its figures are in the manual. With `--rules 100 --lost 10`, on a machine that was busier still, every command took 1 s or less.
 
@@ -84,7 +124,8 @@ Each ran once, on a busy machine and the code of `4a3b8ec1`.
 | `bench-lab-traffic` | Clients and application take 122 µs a request, which **misses** 50 |
 | `bench-steering --seeds 1 --first-seed 9101` | `cold-start` 97.7%, `pulses` 99.2%, `overwhelmed` 86.6%, `quiet` 100%. `regional` has 93.2%, which **misses** 94 |
 
-These parts of `make bench` were **not run**, for want of time on a whole machine: `bench-control meshes`, `bench-steering --only hardships upstream rest`, and `bench-gateway --only scaling,origin,slow-supervisor,slow-voter`.
+These parts of `make bench` have **no figure for this release**, for want of time on a whole machine: `bench-control meshes`, `bench-steering --only hardships upstream rest`,
+`bench-gateway --only connect,scaling,origin,slow-supervisor,slow-voter`, and the rates of `bench-ledger`. Once mended, its voters ran only at 20,000 keys a second, with no wrong vote.
 
 ## Every scenario
 
@@ -98,8 +139,9 @@ Each ran once on `4a3b8ec1` with `--seed 9101`, two to five at a time on 8 cores
 | `forged-clients`, `upstream-filters` | `--scale 2000 --flood-scale 8000` |
 | The rest | `--scale 2000 --flood-scale 8000 --set rules.changes_per_s=2000`, and `--set sites.count=16` in place of the default 60 |
 
-**I packed the first half too tightly.** My script started another run whenever the running ones used few cores, but starved runs use few cores too. From `full-link` to `bots`, and for most of
+**I packed these too tightly.** My script started another run whenever the running ones used few cores, but starved runs use few cores too. From `full-link` to `bots`, and for most of
 `rolling-restart` and `churn`, the cores were full and the machine's load average was in the hundreds. etcd lost its quorum, and writes of rules waited 25 to 46 s. The lab still called those runs valid.
+The cores were full again from `moves` on. So most violations below may be the machine's, but only the five repeats show that.
 A name that ends in `@2` is a second run with fewer neighbours, and both are listed. Even starved, no run broke promise 1 or 4, or exceeded a cap.
 
 | Scenario | On time | Answered | Moved connections that survived | Seconds with full cores, summed over roles | Violations, by promise |
@@ -159,4 +201,4 @@ A name that ends in `@2` is a second run with fewer neighbours, and both are lis
 | `failures/all-restart-later` | 18.34% | 80.23% | 2301 of 2308 | 151 | 3: 11 x SYN ignored; 3: 11 x cap left unused; 3: 2250 x excess kept waiting; 3: 443 x half-accepted; 3: 5519 x late refusal; 3: 40 x needless refusal; 5: 26 x late reset; 5: 1 x strict hang |
 | `upkeep` | 97.36% | 99.95% | 0 of 0 | 182 | 2: 40 x not acknowledged; 3: 3 x needless refusal |
 
-Not played here: `failures/in-turn`, `failures/site-power-off-later`, `soak`. The full-size runs have [their own entry](full-size.md).
+Not played here: `failures/in-turn`, `failures/site-power-off-later`. `soak` is in [the release check](release-check.md). The full-size runs have [their own entry](full-size.md).
