@@ -21,8 +21,9 @@ waitress.serve(pay, port=8080, ident="%s")
 """
 FETCH = """
 const http = require('http');
+const withoutLength = ({'content-length': length, ...others}) => others;
 http.createServer((request, answer) => answer.end('paid')).listen(8081);
-http.createServer((request, answer) => fetch('http://127.0.0.1:8081/', {headers: {...request.headers, 'content-length': 0}})
+http.createServer((request, answer) => fetch('http://127.0.0.1:8081/', {headers: withoutLength(request.headers)})
   .then(() => answer.end('paid'), () => answer.writeHead(500).end())).listen(8080);
 """
 GEVENT = """

@@ -47,7 +47,7 @@ def start(cap):
 def pay(count, due_seconds, seconds):
     """The status and the wait of each answer that came in time."""
     Path("merchant.js").write_text(MERCHANT)
-    return json.loads(sh(f"NODE_EXTRA_CA_CERTS=tls.pem node --no-warnings merchant.js https://{SERVICE} {count} {due_seconds} {seconds}", "client"))
+    return json.loads(sh(f"NODE_EXTRA_CA_CERTS=tls.pem node merchant.js https://{SERVICE} {count} {due_seconds} {seconds}", "client"))
 
 
 def test_excess_streams_are_answered_or_refused_in_time():
@@ -80,7 +80,7 @@ def test_a_merchant_whose_streams_find_the_mesh_full_is_not_banned():
 def test_a_merchant_whose_pool_finds_the_mesh_full_is_not_banned():
     mesh = start_full()
     Path("pool.js").write_text(POOL)
-    refusals = int(sh(f"NODE_EXTRA_CA_CERTS=tls.pem node --no-warnings pool.js https://{SERVICE}/pay", "client"))
+    refusals = int(sh(f"NODE_EXTRA_CA_CERTS=tls.pem node pool.js https://{SERVICE}/pay", "client"))
     assert refusals > 100 and not bans(mesh)
 
 
