@@ -14,7 +14,7 @@ from rig.certificates import certificate
 from rig.client import Pool, request_bytes, tally
 from rig.mesh import Mesh
 from rig.network import spread
-from rig.shell import paced, require, spawn, until
+from rig.shell import paced, require, sh, spawn, until
 from test_application_deploys import logged, start_nginx
 
 NODE = """
@@ -98,7 +98,7 @@ def read_until(sock, end):
 both_ways = pytest.mark.parametrize("tls", ["", "ssl"], ids=["h2c", "tls"])
 
 
-def pay_through_reloads(mesh, server):
+def pay_through_reloads(mesh, server, labels=("200",)):
     """The server is 60 ms away, so at each reload several payments are on their way to connections that it has closed."""
     spread(["app-a"], 0.06)
     pools = [Pool() for _ in range(20)]
@@ -107,7 +107,7 @@ def pay_through_reloads(mesh, server):
         for _ in range(10):
             time.sleep(0.9)
             server.send_signal(signal.SIGHUP)
-    assert tally(answers.result()) == {"200": 1000}
+    assert sum(answer.label in labels for answer in answers.result()) == 1000, tally(answers.result())
     assert until(lambda: sorted(line[0] for line in logged()) == sorted(f"pay-{n}" for n in range(1000)), 5)
     require(mesh.metrics("a1")["proxy_refused_streams_total"] >= 10, "few payments crossed a reload")
 
@@ -123,7 +123,9 @@ def test_sessions_that_node_closes_strand_no_key():
     mesh = mesh_for()
     Path("server.js").write_text(NODE)
     node = spawn("node", "node server.js", "app-a")
-    pay_through_reloads(mesh.up(), node)
+    # Node 18 may close a connection and then run a request that was on its way, which it cannot answer.
+    answers_all = not sh("node --version").startswith("v18.")
+    pay_through_reloads(mesh.up(), node, ["200"] if answers_all else ["200", "502 outcome_unknown"])
 
 
 def test_a_payment_that_the_server_behind_haproxy_drops_is_not_sent_again():
