@@ -10,14 +10,33 @@ enum class Code : std::uint8_t {
   unknown = 2,
   invalid_argument = 3,
   deadline_exceeded = 4,
+  not_found = 5,
   already_exists = 6,
   permission_denied = 7,
   resource_exhausted = 8,
+  failed_precondition = 9,
   aborted = 10,
+  out_of_range = 11,
   unimplemented = 12,
   unavailable = 14,
   unauthenticated = 16,
 };
+
+/// Any other failure is the server's own. An unknown method is like an unknown path.
+constexpr auto kStatuses = std::to_array<std::pair<Code, int>>({
+    {Code::invalid_argument, 400},
+    {Code::failed_precondition, 400},
+    {Code::out_of_range, 400},
+    {Code::unauthenticated, 401},
+    {Code::permission_denied, 403},
+    {Code::not_found, 404},
+    {Code::unimplemented, 404},
+    {Code::already_exists, 409},
+    {Code::aborted, 409},
+    {Code::resource_exhausted, 429},
+    {Code::unavailable, 503},
+    {Code::deadline_exceeded, 504},
+});
 
 Code code_for(Refusal refusal, const Head& head) {
   switch (head.status) {
@@ -47,24 +66,28 @@ Code code_for(Refusal refusal, const Head& head) {
 
 }  // namespace
 
-bool is_grpc(const Head& head) {
-  constexpr std::string_view kType = "application/grpc";
-  const std::string* type = head.find("Content-Type");
-  return type != nullptr && starts_ignoring_case(*type, kType) &&
-         (type->size() == kType.size() || (*type)[kType.size()] == '+' || (*type)[kType.size()] == ';');
+Rpc rpc_of(const Head& head) {
+  const std::string* field = head.find("Content-Type");
+  if (field == nullptr) return Rpc::none;
+  const std::string_view type = std::string_view(*field).substr(0, field->find_first_of("+; \t"));
+  if (same_ignoring_case(type, "application/grpc")) return Rpc::grpc;
+  if (same_ignoring_case(type, "application/grpc-web")) return Rpc::grpc_web;
+  if (same_ignoring_case(type, "application/grpc-web-text")) return Rpc::grpc_web_text;
+  return same_ignoring_case(type, "application/connect") ? Rpc::connect : Rpc::none;
+}
+
+std::optional<int> failure_status(const Head& metadata) {
+  const std::string* text = metadata.find("grpc-status");
+  std::uint32_t code = 0;
+  if (text == nullptr || !absl::SimpleAtoi(*text, &code) || code == 0) return std::nullopt;
+  const auto* const found = std::ranges::find_if(
+      kStatuses, [&](const auto& entry) { return static_cast<std::uint32_t>(entry.first) == code; });
+  return found != kStatuses.end() ? found->second : 500;
 }
 
 int equivalent_status(const Head& response) {
-  const std::string* text = is_grpc(response) ? response.find("grpc-status") : nullptr;
-  int code = 0;
-  if (text == nullptr || !absl::SimpleAtoi(*text, &code)) return response.status;
-  for (const auto& [failure, status] : {std::pair(Code::unauthenticated, 401),
-                                        {Code::permission_denied, 403},
-                                        {Code::resource_exhausted, 429},
-                                        {Code::unavailable, 503}}) {
-    if (code == static_cast<int>(failure)) return status;
-  }
-  return response.status;
+  const int status = rpc_of(response) != Rpc::none ? failure_status(response).value_or(0) : 0;
+  return status == 401 || status == 403 || status == 429 || status == 503 ? status : response.status;
 }
 
 void make_grpc_refusal(Head& head, Refusal refusal) {

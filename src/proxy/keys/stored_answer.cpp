@@ -6,6 +6,7 @@
 #include "proxy/http/parser.hpp"
 #include "proxy/http/request_id.hpp"
 #include "proxy/keys/redirect.hpp"
+#include "proxy/request/outcome.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -65,7 +66,7 @@ std::string encode_resolution(int status, const std::string& content_type, std::
 
 std::optional<int> stored_status(const std::string& bytes) {
   const StoredAnswer stored = decode_stored(bytes);
-  return stored.answer ? std::optional(stored.answer->head.status) : std::nullopt;
+  return stored.answer ? std::optional(Outcome::of(*stored.answer).status) : std::nullopt;
 }
 
 std::string stored_request_id(const std::string& bytes) {

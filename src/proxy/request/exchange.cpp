@@ -93,9 +93,16 @@ void Exchange::count() {
   const int status = reply_.status();
   if (refusal_ && status != 502 && status != 504)
     return counts.add(from_bot_ ? Served::bot : Served::refused);
-  if (status / 100 == 4 && ticket_) ticket_->report_rejected();
+  if (result_.is_rejection() && ticket_) ticket_->report_rejected();
   if (status == 0) return counts.add(Served::failed, Clock::now() - request_.began());
-  counts.add(status < 500 ? Served::answered : Served::failed, reply_.began() - request_.began());
+  counts.add(result_.is_failure() ? Served::failed : Served::answered, reply_.began() - request_.began());
+}
+
+// An answer that its client has left is no failure.
+void Exchange::note_result(Outcome outcome, const std::optional<Trouble>& trouble) {
+  const bool is_cut = trouble && (trouble->refusal ||
+                                  (trouble->ending == Ending::answer_cut && !request_.stream().is_closing()));
+  result_ = is_cut ? Outcome() : outcome;
 }
 
 Task<Next> Exchange::serve() {
@@ -105,6 +112,7 @@ Task<Next> Exchange::serve() {
   is_counted_ = !is_guest();
   if (auto answer = is_guest() ? std::nullopt : count_hop(request_.head())) {
     outcome_ = "last_hop";
+    result_ = Outcome::of(*answer);
     pass_turn();
     co_return co_await reply_.send_whole(std::move(*answer));
   }
@@ -235,9 +243,11 @@ void Exchange::ask(Duration waited, bool found_no_application) {
 
 Task<Next> Exchange::answer_repeat(const std::string& stored_bytes) {
   pass_turn();
-  if (const auto trouble =
-          co_await replay(context_, service_->hider, sender_, fiber_, request_, reply_, stored_bytes))
-    co_return co_await refuse(*trouble);
+  Outcome stored;
+  const auto trouble =
+      co_await replay(context_, service_->hider, sender_, fiber_, request_, reply_, stored_bytes, stored);
+  note_result(stored, trouble);
+  if (trouble) co_return co_await refuse(*trouble);
   outcome_ = "replayed";
   co_return reply_.next();
 }
@@ -268,10 +278,13 @@ Task<Next> Exchange::forward() {
     relay_ = &relay;
     trouble = co_await relay.run(*this);
     relay_ = nullptr;
-    if (trouble && ticket_ && relay.upload_was_cut()) ticket_->leave_key_unused(status_);
+    status_ = relay.outcome().status;  // unless it is 0, the lease may have given its connection back
+    note_result(relay.outcome(), trouble);
+    if (trouble && ticket_ && relay.upload_was_cut() && !relay.may_have_run_in_part())
+      ticket_->leave_key_unused(status_);
     is_delivered = trouble && relay.delivered_request();
   }
-  lease->count_outcome(status_ == 0 || status_ >= 400);
+  lease->count_outcome(!result_.is_success());
   if (trouble && status_ == 0 && lease->stream().refused_request()) {
     lease.reset();
     co_return co_await take_back();
@@ -326,6 +339,7 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
       pass_turn();
     });
     host_was_heard = detour.host_was_heard();
+    note_result(detour.outcome(), trouble);
   }
   if (!trouble) co_return reply_.next();
   // Most likely that host was dead already. If it was not, the key lets only one of the two run.
@@ -368,15 +382,19 @@ bool Exchange::withholds(const Head& head) const {
 // Only the answer to a whole request is the answer to its retry. That is free to run if the client broke the
 // request off, or the application rejected it. Otherwise nobody knows what it did with the part that it had.
 // A redirect is stored all the same, or its follower would take the key, and a retry be told to use a new
-// one.
+// one. So is the end of a call whose server may have acted on its first messages.
 void Exchange::on_answer(const Answer* copy) {
+  const Outcome outcome = relay_->outcome();
+  status_ = outcome.status;
   if (leaves_trace_)
     return ticket_->report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
   if (!keyed_) return ticket_->report_answered(status_, std::nullopt);
-  if (relay_->answers_whole_request() || (copy != nullptr && onward_of(request_.head(), copy->head)))
+  const bool ran_in_part = relay_->may_have_run_in_part();
+  if (relay_->answers_whole_request() || (ran_in_part && !relay_->upload_was_cut()) ||
+      (copy != nullptr && onward_of(request_.head(), copy->head)))
     return ticket_->report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
-  const bool rejects = status_ / 100 == 4 || ledger::is_redirect(status_);
-  if (!rejects && !relay_->upload_was_cut()) return ticket_.reset();
+  const bool rejects = outcome.is_rejection() || ledger::is_redirect(status_);
+  if (ran_in_part || (!rejects && !relay_->upload_was_cut())) return ticket_.reset();
   ticket_->leave_key_unused(status_);
   ticket_->report_answered(status_, std::nullopt);
 }

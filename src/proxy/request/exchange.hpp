@@ -43,6 +43,7 @@ class Exchange final : Relay::Policy {
 
   Task<Next> serve();
   void count();
+  void note_result(Outcome outcome, const std::optional<Trouble>& trouble);
   void log(Next next);
   Task<std::optional<Trouble>> read_request();
   std::optional<Trouble> check_host();
@@ -92,7 +93,8 @@ class Exchange final : Relay::Policy {
   bool leaves_trace_ = false;  // its answer is a redirect that declines
   std::string key_;
   Relay* relay_ = nullptr;  // while it runs
-  int status_ = 0;          // of the application's answer
+  int status_ = 0;          // of the application's Outcome
+  Outcome result_;          // of what the client got
   std::optional<Refusal> refusal_;
   bool is_counted_ = false;  // it is a valid request of this gateway's own client
   bool from_bot_ = false;

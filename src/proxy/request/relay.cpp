@@ -55,7 +55,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       viewer_{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home},
       field_masker_(service.hider, viewer_),
       range_(request.head(), service.hider, viewer_, context.far_ranges),
-      call_(context, fiber, lease.stream(), searchable(request, context, service),
+      call_(context, service, fiber, lease.stream(), searchable(request, context, service),
             service.pool.expects_continue() && (holds_turn || !request.is_long()) &&
                 !asks_for_websocket(request.head())),
       held_(context, request.address()),
@@ -207,6 +207,10 @@ Task<Relay::Flow> Relay::advance(Instant until) {
     if (result != Io::done) co_return result == Io::blocked ? Flow::paused : Flow::cut;
     body_->add(std::exchange(parser.body(), {}), parser.done());
   }
+  if (const std::optional<Head> late = call_.take_late_head(); late && policy_ != nullptr) {
+    keeps_copy_ = policy_->on_head(*late, false);
+    if (policy_->withholds(*late)) co_return Flow::cut;
+  }
   const Instant began = Clock::now();
   step_ = body_->step();
   const Duration worked = Clock::now() - began;
@@ -239,7 +243,7 @@ Task<> Relay::relay_whole() {
   if (range_.cuts() && body_->is_decoded() == range_.must_decode())
     range_.cut(answer, step_ == BodyMasker::Step::done);
   keeps_copy_ = keeps_copy_ && answer.body.size() <= ledger::kMaxAnswerBytes;
-  if (reads_on(answer.head.status)) {
+  if (reads_on()) {
     co_await reply_.send_whole(answer);
     co_await call_.finish_upload();
     report(answer);
@@ -282,7 +286,7 @@ Task<std::optional<Trouble>> Relay::relay_in_parts() {
     const Duration patience = service_.pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
     const Next broken = co_await reply_.send_part(part, is_last, patience, copy.trailers);
     if (is_last) {
-      if (reads_on(copy.head.status)) co_await call_.finish_upload();
+      if (reads_on()) co_await call_.finish_upload();
       report(copy);
       co_return std::nullopt;
     }

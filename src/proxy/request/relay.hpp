@@ -27,7 +27,8 @@ class Relay {
     /// No later request can overtake it any more. Only with `holds_turn`, and only before on_head().
     virtual void on_placed() = 0;
     /// The application's final head has come. Returns whether to keep a copy of the answer.
-    /// With `ends_at_once`, on_answer() follows without a wait.
+    /// With `ends_at_once`, on_answer() follows without a wait. It is called again for a late head, as
+    /// OutcomeReader gives one.
     virtual bool on_head(const Head& head, bool ends_at_once) = 0;
     /// Whether the client must get outcome_unknown in place of the answer with that head.
     [[nodiscard]] virtual bool withholds(const Head& head) const = 0;
@@ -59,6 +60,9 @@ class Relay {
   }
   /// Whether the client broke its request off, or let it stall, before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
+  /// Whether the application may have acted on the request without having all of it.
+  [[nodiscard]] bool may_have_run_in_part() const { return call_.has_sent_message(); }
+  [[nodiscard]] Outcome outcome() const { return call_.outcome(); }
 
  private:
   enum class Flow : std::uint8_t { goes_on, paused, whole, cut };
@@ -84,7 +88,7 @@ class Relay {
     return field_masker_.has_changed() || (body_ && body_->has_changed());
   }
   /// An application that has accepted a request early may still want the rest of it.
-  bool reads_on(int status) { return status < 300 && call_.is_delivering(); }
+  bool reads_on() { return outcome().status < 300 && call_.is_delivering(); }
 
   Context& context_;
   const Service& service_;

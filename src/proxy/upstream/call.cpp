@@ -21,6 +21,10 @@ constexpr size_t kOneRead = size_t{16} << 10;
 /// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
 constexpr size_t kMostBodyForReuse = size_t{64} << 10;
 
+bool is_valid_status(int status) {
+  return status >= 100 && status <= 599;
+}
+
 /// Some servers write a body behind such a head all the same, and the next request would take it for its
 /// answer.
 bool may_have_stray_body(const Head& request, const Head& answer) {
@@ -55,12 +59,13 @@ std::optional<Duration> announced_idle_timeout(const Head& head) {
 
 }  // namespace
 
-Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request,
-           bool expects_continue)
+Call::Call(Context& context, const Service& service, Fiber& fiber, Stream& application,
+           IncomingRequest& request, bool expects_continue)
     : context_(context),
       fiber_(fiber),
       application_(application),
       request_(request),
+      has_key_(service.keys.has_key(request.head())),
       framing_(request.framing()),
       expects_continue_(expects_continue),
       answer_(Parser::for_answer(request.head().method, sender_of(application))) {
@@ -77,10 +82,25 @@ Call::Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest&
   request_.restart_clock();
 }
 
+// A client that breaks off frees its key, so until it has ended its request, that must not look whole. A body
+// can show its own end, as a message of gRPC or JSON does.
 void Call::take_tail() {
-  write_body(outgoing_, request_.tail(), framing_, request_.is_whole(), request_.trailers());
-  request_.tail().clear();
+  std::string& tail = request_.tail();
+  const size_t size = tail.size() - (has_key_ && !request_.is_whole() && !tail.empty() ? 1 : 0);
+  write_body(outgoing_, std::string_view(tail).substr(0, size), framing_, request_.is_whole(),
+             request_.trailers());
+  tail.erase(0, size);
+  tail_bytes_ += size;
   unsent_ = outgoing_;
+}
+
+bool Call::has_sent_message() const {
+  const Rpc rpc = request_.is_long() ? rpc_of(request_.head()) : Rpc::none;
+  const std::string_view start = request_.start_of_body();
+  if (rpc == Rpc::none || rpc == Rpc::grpc_web_text || start.size() < kMessageHeaderBytes)
+    return rpc != Rpc::none;
+  return start.size() + tail_bytes_ >=
+         kMessageHeaderBytes + message_length(start.substr(0, kMessageHeaderBytes));
 }
 
 bool Call::upload() {
@@ -136,6 +156,7 @@ bool Call::is_body_safe_to_leave() const {
 void Call::on_final_head() {
   const Head& head = answer_.head();
   final_status_ = head.status;
+  reader_ = OutcomeReader(head);
   is_live_ = is_live(head);
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
@@ -166,13 +187,17 @@ void Call::choose_ending() {
 }
 
 void Call::parse() {
+  const size_t known = answer_.body().size();
   application_.input.consume(answer_.feed(application_.input.view()));
   if (answer_.failed() || answer_.state() == Parser::State::in_head) return;
   if (final_status_ == 0) {
     const int status = answer_.head().status;
     if (status == 100) has_continued_ = true;
-    if (status >= 200 || status == 101) on_final_head();
+    if (!is_valid_status(status) || (status < 200 && status != 101)) return;
+    on_final_head();
   }
+  reader_.add(std::string_view(answer_.body()).substr(known));
+  if (answer_.done()) reader_.end(answer_.trailers());
   if (on_reusable && may_reuse_ && answer_.done() && answer_.keeps_alive() && application_.input.empty() &&
       is_delivered())
     on_reusable(answered_, idle_timeout_);
@@ -240,8 +265,8 @@ Task<std::optional<Trouble>> Call::read_head() {
                                 : Trouble{Refusal::application_timeout};
     }
   }
-  const int status = answer_.head().status;
-  if (answer_.failed() || status < 100 || status > 599) co_return Trouble{Refusal::outcome_unknown};
+  if (answer_.failed() || !is_valid_status(answer_.head().status))
+    co_return Trouble{Refusal::outcome_unknown};
   if (on_placed && final_status_ == 0 && (request_.is_long() || is_delivered())) report_placed();
   co_return std::nullopt;
 }

@@ -4,6 +4,7 @@
 
 #include "proxy/http/parser.hpp"
 #include "proxy/request/incoming_request.hpp"
+#include "proxy/request/outcome.hpp"
 
 namespace seawall::proxy {
 
@@ -15,7 +16,7 @@ class Call {
  public:
   /// `application` may be the pipe to another gateway. With `expects_continue` it is asked to say when it has
   /// read the head. The body does not wait for that.
-  Call(Context& context, Fiber& fiber, Stream& application, IncomingRequest& request,
+  Call(Context& context, const Service& service, Fiber& fiber, Stream& application, IncomingRequest& request,
        bool expects_continue = false);
 
   /// Reads the answer's next head, which may be an interim one.
@@ -38,8 +39,14 @@ class Call {
   bool is_delivering() { return is_uploading_ || (sent_whole_ && !is_delivered()); }
   /// Whether the client had broken the request off, or let it stall, when the application gave up on it.
   [[nodiscard]] bool upload_was_cut() const { return upload_was_cut_; }
+  /// Whether a long body consists of messages, of which one has gone whole. A server acts on each as it
+  /// comes.
+  [[nodiscard]] bool has_sent_message() const;
 
   Parser& answer() { return answer_; }
+  /// OutcomeReader describes both. The status is 0 until a valid final head has come.
+  [[nodiscard]] Outcome outcome() const { return reader_.outcome(); }
+  std::optional<Head> take_late_head() { return reader_.take_late_head(); }
 
   /// Called once if the application has said nothing for a while.
   std::function<void()> on_silence;
@@ -76,10 +83,12 @@ class Call {
   Stream& application_;
   IncomingRequest& request_;
 
+  bool has_key_;
   Framing framing_;
   std::string outgoing_;
   std::string_view unsent_;  // the end of outgoing_
   std::uint64_t sent_bytes_ = 0;
+  std::uint64_t tail_bytes_ = 0;  // that have been sent, or are in outgoing_
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
   Instant last_sent_;
@@ -92,6 +101,7 @@ class Call {
   std::optional<Trouble> client_trouble_;
 
   Parser answer_;
+  OutcomeReader reader_;
   int final_status_ = 0;  // until its head has come
   Instant answered_;
   bool may_reuse_ = false;

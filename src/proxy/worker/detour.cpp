@@ -33,7 +33,7 @@ Detour::Detour(Context& context, const Service& service, Fiber& fiber, const Ver
       request_(request),
       reply_(reply),
       host_(context.poller, context.pipes.open(route.host, opening_for(service, route, sender))),
-      call_(context, fiber, host_, request) {
+      call_(context, service, fiber, host_, request) {
   host_.attach(&fiber);
   if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
 }
@@ -42,9 +42,9 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
                                          std::function<void()> on_read) {
   if (const auto trouble = co_await read_final_head(on_read)) co_return trouble;
   Parser& parser = call_.answer();
-  if (withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
-  const int status = parser.head().status;
-  if (status == 101) {
+  withholds_ = std::move(withholds);
+  if (withholds_(parser.head()) || withholds_end()) co_return Trouble{Refusal::outcome_unknown};
+  if (parser.head().status == 101) {
     const Hider done_by_host;
     const Viewer viewer{.request = request_.head()};
     DecoderMemory unused(context_, request_.address());
@@ -59,7 +59,7 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
   } else if (const auto trouble = co_await pass_in_parts()) {
     co_return trouble;
   }
-  if (status < 300) co_await call_.finish_upload();
+  if (outcome().status < 300) co_await call_.finish_upload();
   co_return std::nullopt;
 }
 
@@ -79,6 +79,11 @@ Task<std::optional<Trouble>> Detour::read_final_head(const std::function<void()>
   }
 }
 
+bool Detour::withholds_end() {
+  const std::optional<Head> late = call_.take_late_head();
+  return late && withholds_(*late);
+}
+
 Task<std::optional<Trouble>> Detour::pass_in_parts() {
   Parser& parser = call_.answer();
   const Framing framing = parser.framing();
@@ -91,7 +96,7 @@ Task<std::optional<Trouble>> Detour::pass_in_parts() {
             co_await reply_.send_part(part, parser.done(), kClientPatience, parser.trailers()))
       co_return Trouble{std::nullopt, *broken};
     if (parser.done()) co_return std::nullopt;
-    if (co_await call_.read_more(Fiber::kNever, patience, true) != Io::done)
+    if (co_await call_.read_more(Fiber::kNever, patience, true) != Io::done || withholds_end())
       co_return Trouble{std::nullopt, request_.is_abandoned() ? Ending::broken : Ending::answer_cut};
   }
 }

@@ -18,11 +18,13 @@ class Detour {
 
   /// As Relay::run(). A refusal says that the request did not run only if the host has said so.
   Task<std::optional<Trouble>> run(std::function<bool(const Head&)> withholds, std::function<void()> on_read);
+  [[nodiscard]] Outcome outcome() const { return call_.outcome(); }
   [[nodiscard]] bool host_was_heard() { return host_.pipe()->was_heard(); }
 
  private:
   Task<std::optional<Trouble>> read_final_head(const std::function<void()>& on_read);
   Task<std::optional<Trouble>> pass_in_parts();
+  bool withholds_end();
 
   Context& context_;
   Fiber& fiber_;
@@ -30,6 +32,7 @@ class Detour {
   Reply& reply_;
   Stream host_;
   Call call_;
+  std::function<bool(const Head&)> withholds_;
 };
 
 }  // namespace seawall::proxy

@@ -43,7 +43,7 @@ class Replay {
       co_return Trouble{Refusal::key_answer_withheld};
     }
     ++context_.counters.replays();
-    if (std::uint64_t* futile = context_.counters.futile_retries(answer_.head.status)) ++*futile;
+    if (std::uint64_t* futile = context_.counters.futile_retries(Outcome::of(answer_).status)) ++*futile;
     if (step != Step::done) co_return co_await send_in_parts();
     prepare_head();
     answer_.body = std::move(body_->output());
@@ -130,7 +130,8 @@ class Replay {
 }  // namespace
 
 Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const Sender& sender, Fiber& fiber,
-                                    IncomingRequest& request, Reply& reply, const std::string& stored_bytes) {
+                                    IncomingRequest& request, Reply& reply, const std::string& stored_bytes,
+                                    Outcome& outcome) {
   auto [answer, tail] = decode_stored(stored_bytes);
   {
     HeldBytes held(context, request.address());
@@ -144,6 +145,7 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const 
   }
   // An answer that an operator supplied has no digest of the tail, and this may be another request.
   if (!answer || (request.is_long() && !tail)) co_return Trouble{Refusal::key_answer_withheld};
+  outcome = Outcome::of(*answer);
   const Viewer viewer{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home};
   Replay sending(context, hider, viewer, fiber, request, reply, std::move(*answer), stored_bytes.size());
   co_return co_await sending.run();
