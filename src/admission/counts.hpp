@@ -67,6 +67,7 @@ class Counts {
     std::atomic<int> own;      ///< Permits, out of the gateway's own share.
     std::atomic<int> permits;  ///< With those that it has borrowed. It holds only `until` then.
     std::atomic<Instant> until;
+    std::atomic<int> on_record;  ///< The most unread: see UnreadBound. 0 if no record is kept.
   };
 
   /// From the supervisor's admission::Lease, and in the same order with the shards as Limit.
@@ -138,7 +139,10 @@ class Counts {
     if (now >= until + kShareOutlastsSupervisor) return 0;
     return std::min((now < until ? limit.permits : limit.own).load(), lease.most_held(now));
   }
-  [[nodiscard]] int most_unread() const { return std::min(limit.own.load(), lease.most_unread()); }
+  [[nodiscard]] int most_unread() const {
+    const int on_record = limit.on_record;
+    return std::min({limit.own.load(), lease.most_unread(), on_record > 0 ? on_record : INT_MAX});
+  }
   /// The waiting requests that are lighter than `weight`.
   [[nodiscard]] int waiting_below(Weight weight) const {
     int count = 0;

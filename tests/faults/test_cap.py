@@ -226,11 +226,9 @@ def test_the_cap_holds_when_a_gateway_reboots_with_no_record_of_its_own(frozen, 
     assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20)
 
 
-@pytest.mark.open_bug("other nodes' copies of the record lack the last 0.25 s of requests")
 def test_the_cap_holds_when_a_gateway_reboots_just_as_a_server_freezes():
     reboot_with_no_record("server", "c-1", 0.3)
-    with excused_if(fullest_second() <= 1.25 * CAP):
-        assert fullest_second() <= CAP
+    assert fullest_second() <= CAP
 
 
 def test_the_cap_holds_when_a_server_that_seems_to_have_lost_power_reads_on():

@@ -2,6 +2,7 @@
 // their connection, their shard or a whole run of the gateway is gone.
 #pragma once
 
+#include "admission/cap/unread_bound.hpp"
 #include "admission/shard_end.hpp"
 #include "ipc/shard_pool.hpp"
 #include "node/node.hpp"
@@ -41,6 +42,7 @@ class Custody {
 
   /// Until the first permit is taken, it has the previous run's number.
   [[nodiscard]] const UnreadFile& unread_file() const { return unread_file_; }
+  UnreadBound& unread_bound() { return unread_bound_; }
   /// Of the requests that living shards have sent there.
   [[nodiscard]] size_t unread_at(const Endpoint& application) const;
   [[nodiscard]] Instant last_read_at(const Endpoint& application) const;
@@ -54,6 +56,7 @@ class Custody {
   Counts& counts_;
   TimedShard& own_shard_;
   UnreadFile unread_file_;
+  UnreadBound unread_bound_{counts_};
   std::uint32_t held_ = 0;
   Handlers handlers_;
   /// For each shard, stand-ins for its permits, by their numbers.

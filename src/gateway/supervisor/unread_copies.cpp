@@ -5,7 +5,6 @@
 
 #include <fstream>
 
-#include "gateway/unread.pb.h"
 #include "identity/profile.hpp"
 
 namespace seawall::gateway {
@@ -16,6 +15,7 @@ using Connections = proxy::Orphans::Connections;
 /// Of sites, and of controllers. Other gateways hold none, since they may share this one's power.
 constexpr size_t kHoldersOfEachRole = 2;
 constexpr size_t kMostSettledRuns = 16;
+constexpr Duration kPeriod = 10ms;
 
 void add_connections(UnreadRecord& record, const Connections& connections) {
   std::map<std::pair<IpAddress, Endpoint>, UnreadRecord::Connections*> groups;
@@ -50,16 +50,19 @@ UnreadCopies::UnreadCopies(node::Node& node, admission::Custody& custody,
       unconfirmed_requests_(unconfirmed_requests),
       keyring_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey)),
       binding_("unconfirmed requests of " + node.self().name),
-      settled_file_(node.directories().state / "settled-runs") {
+      settled_file_(node.directories().state / "settled-runs"),
+      telling_(node.loop(), kPeriod, std::bind_front(&UnreadCopies::tell, this)) {
+  record_.set_boot(custody.unread_file().boot());
+  record_.set_run(node.mesh().run().value);
   std::ifstream lines(settled_file_);
   for (std::uint64_t run = 0; lines >> run;) settled_runs_.push_back(run);
   unconfirmed_requests.inherit(permits_for(custody.unread_file().get()));
-  unconfirmed_requests.on_listing(lifetime_.guard(std::bind_front(&UnreadCopies::tell, this)));
+  unconfirmed_requests.on_listing(lifetime_.guard(std::bind_front(&UnreadCopies::note, this)));
   node.mesh().on_receive(mesh::Topic::unread, lifetime_.guard(std::bind_front(&UnreadCopies::hear, this)));
 }
 
 UnreadCopies::~UnreadCopies() {
-  if (!has_told_of_requests_ || custody_.unread_file().get() > 0) return;
+  if (sent_.empty() || custody_.unread_file().get() > 0) return;
   try {
     settled_runs_.push_back(node_.mesh().run().value);
     if (settled_runs_.size() > kMostSettledRuns) settled_runs_.pop_front();
@@ -90,27 +93,35 @@ void UnreadCopies::hear(const mesh::Peer& from, ByteView sealed) {
   unconfirmed_requests_.inherit_from_earlier_boot(permits_for(record.requests()), connections_of(record));
 }
 
-void UnreadCopies::tell(const Connections& connections) {
-  UnreadRecord record;
-  record.set_boot(custody_.unread_file().boot());
-  record.set_requests(custody_.unread_file().get());
-  record.set_run(node_.mesh().run().value);
-  has_told_of_requests_ |= record.requests() > 0;
-  add_connections(record, connections);
-  const std::string whole = record.SerializeAsString();
+void UnreadCopies::note(const Connections& connections) {
+  const std::string before = record_.SerializeAsString();
+  record_.clear_connections();
+  add_connections(record_, connections);
+  if (record_.SerializeAsString() != before) ++revision_;
+}
+
+void UnreadCopies::tell(Instant now) {
+  const int requests = custody_.unread_bound().choose(now);
+  if (std::cmp_not_equal(requests, record_.requests())) ++revision_;
+  record_.set_requests(requests);
 
   mesh::Mesh& mesh = node_.mesh();
   std::map<config::Role, size_t> holders;
+  int on_record = requests;
   for (auto& [id, sent] : sent_) {
     const mesh::Peer* peer = mesh.find_peer(id);
     if (peer == nullptr || !peer->reachable) continue;
+    const bool is_holder = ++holders[peer->role] <= kHoldersOfEachRole;
+    const bool has_it = mesh.backlog_bytes(id, mesh::Topic::unread) == 0;
+    if (is_holder) on_record = std::min(on_record, sent && has_it ? sent->requests : 0);
     // The others get an empty record, so that none is left with an old one.
-    const std::string_view text = ++holders[peer->role] <= kHoldersOfEachRole ? whole : std::string_view();
-    const size_t hash = std::hash<std::string_view>()(text);
-    if (sent == hash || mesh.backlog_bytes(id, mesh::Topic::unread) > 0) continue;
+    const Copy copy = is_holder ? Copy{revision_, requests} : Copy{};
+    if (!has_it || (sent && sent->revision == copy.revision)) continue;
+    const std::string text = is_holder ? record_.SerializeAsString() : "";
     mesh.send_message(id, mesh::Topic::unread, as_bytes(keyring_.seal({}, binding_, text)));
-    sent = hash;
+    sent = copy;
   }
+  custody_.unread_bound().confirm(on_record);
 }
 
 }  // namespace seawall::gateway

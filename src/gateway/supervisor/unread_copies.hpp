@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "admission/cap/custody.hpp"
+#include "gateway/unread.pb.h"
 #include "ledger/keys/keyring.hpp"
 #include "node/node.hpp"
 #include "proxy/unconfirmed/requests.hpp"
@@ -25,8 +26,14 @@ class UnreadCopies {
   ~UnreadCopies();
 
  private:
+  struct Copy {
+    std::uint64_t revision = 0;  ///< Zero for an empty record.
+    int requests = 0;
+  };
+
   void hear(const mesh::Peer& from, ByteView sealed);
-  void tell(const proxy::Orphans::Connections& connections);
+  void note(const proxy::Orphans::Connections& connections);
+  void tell(Instant now);
   /// As many as `count`. The files and the copies speak of the same requests, so they share their permits.
   std::vector<proxy::SharedPermit> permits_for(size_t count);
 
@@ -38,11 +45,13 @@ class UnreadCopies {
   /// The last runs that ended with nothing unread. A holder that was cut off may still have their records.
   std::deque<std::uint64_t> settled_runs_;
   Path settled_file_;
-  bool has_told_of_requests_ = false;
-  /// A hash of the record that each node was last sent in its present session.
-  std::map<config::NodeId, std::optional<size_t>> sent_;
+  UnreadRecord record_;
+  std::uint64_t revision_ = 1;  // of record_
+  /// What each node was last sent in its present session.
+  std::map<config::NodeId, std::optional<Copy>> sent_;
   std::set<std::string> honoured_;
   std::vector<std::weak_ptr<void>> inherited_;
+  Ticker telling_;
   Lifetime lifetime_;
 };
 

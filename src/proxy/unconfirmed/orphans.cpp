@@ -21,11 +21,12 @@ constexpr Duration kTimerSlack = 50ms;
 /// longer, those that do stand for them.
 constexpr size_t kPermitsForEachOrphan = 4;
 
-/// The TCP connections of this family that this host has closed, and their peers have not.
-std::vector<inet_diag_msg> half_closed(std::uint8_t family) {
-  const inet_diag_req_v2 question{.sdiag_family = family,
-                                  .sdiag_protocol = IPPROTO_TCP,
-                                  .idiag_states = 1U << TCP_FIN_WAIT1 | 1U << TCP_FIN_WAIT2};
+/// The TCP connections of this family that this host has closed first.
+std::vector<inet_diag_msg> closed_here(std::uint8_t family) {
+  const inet_diag_req_v2 question{
+      .sdiag_family = family,
+      .sdiag_protocol = IPPROTO_TCP,
+      .idiag_states = 1U << TCP_FIN_WAIT1 | 1U << TCP_FIN_WAIT2 | 1U << TCP_TIME_WAIT};
   std::vector<inet_diag_msg> connections;
   const auto take = [&](const nlmsghdr& reply) {
     connections.push_back(netlink::body_of<inet_diag_msg>(reply));
@@ -80,31 +81,36 @@ void Orphans::hold(std::shared_ptr<void> permit) {
   next_look_.set(Clock::now() + kPeriod);  // by when a dying process has closed all its sockets
 }
 
-Orphans::Connections Orphans::list(Instant now) const {
-  Connections orphans;
+Orphans::Listing Orphans::list(Instant now) const {
+  Listing listing;
   for (const std::uint8_t family : {AF_INET, AF_INET6}) {
     const auto endpoint = [family](const void* address, std::uint16_t port) {
       return Endpoint{
           IpAddress::from_bytes({static_cast<const std::uint8_t*>(address), family == AF_INET ? 4U : 16U}),
           ntohs(port)};
     };
-    for (const inet_diag_msg& one : half_closed(family)) {
-      const Endpoint peer = endpoint(one.id.idiag_dst, one.id.idiag_dport);
-      if (one.idiag_inode == 0 && is_application_(peer))
-        orphans[{endpoint(one.id.idiag_src, one.id.idiag_sport), peer}] =
-            now + one.idiag_expires * 1ms - kTimerSlack;
+    for (const inet_diag_msg& one : closed_here(family)) {
+      const Connection connection(endpoint(one.id.idiag_src, one.id.idiag_sport),
+                                  endpoint(one.id.idiag_dst, one.id.idiag_dport));
+      if (one.idiag_inode != 0 || !is_application_(connection.second)) continue;
+      if (one.idiag_state == TCP_TIME_WAIT) {
+        listing.ended.insert(connection);
+      } else {
+        listing.orphans[connection] = now + one.idiag_expires * 1ms - kTimerSlack;
+      }
     }
   }
-  return orphans;
+  return listing;
 }
 
 void Orphans::look(Instant now) {
-  Connections orphans;
+  Listing listing;
   try {
-    orphans = list(now);
+    listing = list(now);
   } catch (const Error& error) {
     spdlog::warn("{}", error.what());
   }
+  Connections& orphans = listing.orphans;
   for (const auto& [connection, expiry] : awaited_) {
     if (!orphans.contains(connection) && Clock::now() >= expiry)
       forgotten_.try_emplace(connection, connection.first, connection.second);
@@ -112,6 +118,7 @@ void Orphans::look(Instant now) {
   if (!std::exchange(awaits_all_, false))
     std::erase_if(orphans, [&](const auto& one) { return !awaited_.contains(one.first); });
   awaited_ = std::move(orphans);
+  std::erase_if(forgotten_, [&](const auto& one) { return listing.ended.contains(one.first); });
   for (auto one = forgotten_.begin(); one != forgotten_.end();)
     one =
         !is_application_(one->first.second) || one->second.is_gone() ? forgotten_.erase(one) : std::next(one);

@@ -11,6 +11,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/address.hpp"
@@ -41,7 +42,13 @@ class Orphans {
   void on_listing(Listener listener) { listener_ = std::move(listener); }
 
  private:
-  [[nodiscard]] Connections list(Instant now) const;
+  struct Listing {
+    Connections orphans;
+    /// Their application has closed too. They keep their ports for a minute, so no FarEnd could ask.
+    std::set<Connection> ended;
+  };
+
+  [[nodiscard]] Listing list(Instant now) const;
   void look(Instant now);
   void list_for_next_run(Instant now);
 
