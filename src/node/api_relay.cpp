@@ -38,9 +38,9 @@ http::Request to_request(wire::Call& call) {
 
 }  // namespace
 
-ApiRelay::ApiRelay(Loop& loop, mesh::Mesh& mesh, const http::Router& router)
+ApiRelay::ApiRelay(Loop& loop, mesh::Mesh& mesh, CallQueue& calls)
     : mesh_(mesh),
-      router_(router),
+      calls_(calls),
       next_id_(mesh.run().value),
       ticker_(loop, 100ms, [this](Instant now) { tick(now); }) {
   mesh.on_receive(mesh::Topic::api, std::bind_front(&ApiRelay::receive, this));
@@ -68,7 +68,7 @@ void ApiRelay::tick(Instant now) {
 }
 
 void ApiRelay::call(config::NodeId node, const http::Request& request, http::Respond respond) {
-  if (node == mesh_.self()) return router_.dispatch(request, respond);
+  if (node == mesh_.self()) return calls_.dispatch(request, respond);
   if (mesh_.find_peer(node) == nullptr) return respond(out_of_reach());
   if (is_crowded(mesh_, node, request.body)) return respond(crowded());
   wire::Envelope envelope;
@@ -89,7 +89,7 @@ void ApiRelay::call(config::NodeId node, const http::Request& request, http::Res
 }
 
 void ApiRelay::run(CallKey key, const http::Request& request) {
-  router_.dispatch(request, [this, is_read = request.method == "GET", key](http::Response response) {
+  calls_.dispatch(request, [this, is_read = request.method == "GET", key](http::Response response) {
     if (is_read && is_crowded(mesh_, key.first, response.body)) response = crowded();
     if (response.body.size() > http::kMaxBodyBytes) {
       response = http::Response::error(413, "the answer is too large; ask for less");

@@ -7,6 +7,7 @@
 #include "base/loop.hpp"
 #include "http/api.hpp"
 #include "mesh/mesh.hpp"
+#include "node/call_queue.hpp"
 
 namespace seawall::node {
 namespace wire {
@@ -15,7 +16,7 @@ class Renewal;
 
 class ApiRelay {
  public:
-  ApiRelay(Loop& loop, mesh::Mesh& mesh, const http::Router& router);
+  ApiRelay(Loop& loop, mesh::Mesh& mesh, CallQueue& calls);
 
   /// Answers 503 if the node is, or becomes, out of reach.
   void call(config::NodeId node, const http::Request& request, http::Respond respond);
@@ -45,7 +46,7 @@ class ApiRelay {
   void abandon_calls_if(const std::function<bool(const Pending&)>& is_lost);
 
   mesh::Mesh& mesh_;
-  const http::Router& router_;
+  CallQueue& calls_;
   std::map<std::uint64_t, Pending> pending_;
   std::map<CallKey, Held> held_;
   std::uint64_t next_id_;

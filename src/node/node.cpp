@@ -106,10 +106,11 @@ class Node::Parts {
   identity::Profile profile;
   mesh::UdpMesh udp{loop, profile};
   http::Router router{fmt::format("the {} {}", to_string(profile.self.role), profile.self.name)};
-  ApiRelay relay{loop, udp.mesh(), router};
+  CallQueue calls{loop, router};
+  ApiRelay relay{loop, udp.mesh(), calls};
   std::function<bool(const http::Request&, const http::Respond&)> intercept;
   http::Server server{loop, [this](const http::Request& request, const http::Respond& respond) {
-                        if (!intercept || !intercept(request, respond)) router.dispatch(request, respond);
+                        if (!intercept || !intercept(request, respond)) calls.dispatch(request, respond);
                       }};
   std::map<std::string, std::function<http::Json()>> status_sections;
   std::vector<std::function<void(Metrics&)>> collectors;
