@@ -558,7 +558,7 @@ components:
         replaced: {type: integer}
         removed: {type: integer}
         unchanged: {type: integer}
-        protected: {type: integer, description: Left out because their sources are protected}
+        protected: {type: integer, description: Not enforced while their sources are protected}
         kept: {type: integer}
     Progress:
       type: object

@@ -60,7 +60,7 @@ std::string describe_counts(const Json& result) {
     if (result.at(name) != 0) counts.push_back(fmt::format("{} {}", result.at(name).get<size_t>(), name));
   }
   if (const size_t count = result.at("protected"))
-    counts.push_back(fmt::format("{} left out as protected", count));
+    counts.push_back(fmt::format("{} suspended as protected", count));
   if (const size_t count = result.value("kept", 0U))
     counts.push_back(fmt::format("{} kept as later writes left them", count));
   return counts.empty() ? "no change" : fmt::to_string(fmt::join(counts, ", "));

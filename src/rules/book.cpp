@@ -12,7 +12,7 @@
 namespace seawall::rules {
 namespace {
 
-/// Blocking this few addresses is plainly meant, whatever their share of a quiet service.
+/// Blocking this few hosts by name is plainly meant, whatever their share of a quiet service.
 constexpr size_t kFewClients = 3;
 
 bool protects(ListId list) {
@@ -40,16 +40,31 @@ void normalise(std::vector<Record>& records, Version version) {
   for (Record& record : records) record.since = version;
 }
 
-/// Adds the removal of each record of the table that is `unwanted` and that `changes` leave alone.
-void add_removals(std::vector<Record>& changes, const Table& table, const auto& unwanted) {
-  std::vector<Record> removals;
+/// Adds each record of the table that is `chosen` and that `changes` leave alone: as a removal, or as it is.
+void add_held(std::vector<Record>& changes, const Table& table, bool as_removal, const auto& chosen) {
+  std::vector<Record> added;
   table.for_each([&](const Record& record) {
-    if (!unwanted(record) || std::ranges::binary_search(changes, record, key_is_less)) return;
-    removals.push_back(record);
-    removals.back().remove = true;
+    if (!chosen(record) || std::ranges::binary_search(changes, record, key_is_less)) return;
+    added.push_back(record);
+    added.back().remove = as_removal;
   });
-  changes.insert(changes.end(), removals.begin(), removals.end());
-  if (!removals.empty()) std::ranges::sort(changes, key_is_less);
+  changes.insert(changes.end(), added.begin(), added.end());
+  if (!added.empty()) std::ranges::sort(changes, key_is_less);
+}
+
+void add_removals(std::vector<Record>& changes, const Table& table, const auto& unwanted) {
+  add_held(changes, table, true, unwanted);
+}
+
+/// Leaves out the clients that the changes name one by one, if they are few.
+std::vector<LiveClient> without_named(std::vector<LiveClient> cut, std::span<const Record> changes) {
+  if (cut.size() > kFewClients) return cut;
+  for (const Record& change : changes) {
+    const Prefix& source = change.rule.match.source;
+    if (source.length() >= (source.address().is_v4() ? 32 : 64))
+      std::erase_if(cut, [&](const LiveClient& client) { return source.contains(client.address); });
+  }
+  return cut;
 }
 
 PrefixSet addresses_of(const std::set<std::pair<Prefix, ListId>>& prefixes) {
@@ -122,7 +137,7 @@ std::optional<ListId> Book::find_list(std::string_view name) const {
 }
 
 std::optional<Prefix> Book::protector_of(const Prefix& prefix) const {
-  return protected_addresses_.container_of(prefix);
+  return table_.protection().container_of(prefix);
 }
 
 PrefixSet Book::partners() const {
@@ -138,7 +153,7 @@ Pages Book::replay(const Pages& stored) {
 }
 
 Applied Book::apply(std::span<const Record> changes) {
-  if (track_protection(protected_, changes)) protected_addresses_ = addresses_of(protected_);
+  if (track_protection(protected_, changes)) return table_.apply(changes, addresses_of(protected_));
   return table_.apply(changes);
 }
 
@@ -229,8 +244,6 @@ void Book::complete(Edit& edit, const Circumstances& circumstances) const {
   normalise(edit.records, circumstances.version);
 }
 
-/// A broader rule gives way to the protected prefix's own allow rule, which is longer. A rule inside it would
-/// win, so none is let in, and protecting a prefix removes those that are there.
 void Book::honour_protection(Edit& edit, Edited& result) const {
   std::optional<PrefixSet> changed;
   if (std::ranges::any_of(edit.records, protects, &Record::list)) {
@@ -238,19 +251,19 @@ void Book::honour_protection(Edit& edit, Edited& result) const {
     if (track_protection(prefixes, edit.records)) changed = addresses_of(prefixes);
   }
   result.touches_protection = changed.has_value();
-  const auto protector = [&](const Record& record) {
-    if (!blocks(record) || record.request) return std::optional<Prefix>();
-    return (changed ? *changed : protected_addresses_).container_of(record.rule.match.source);
-  };
-  result.left_out = std::erase_if(edit.records, [&](const Record& record) {
-    const auto found = protector(record);
-    if (found && edit.refuse_protected && !result.refusal) {
-      result.refusal =
-          fmt::format("'{}' is inside {}, which is protected", to_string(record), found->to_string());
+  const PrefixSet& protection = changed ? *changed : table_.protection();
+  for (const Record& record : edit.records) {
+    if (!is_suspended(record, protection)) continue;
+    ++result.left_out;
+    if (edit.refuse_protected && !result.refusal) {
+      result.refusal = fmt::format("'{}' is inside {}, which is protected", to_string(record),
+                                   protection.container_of(record.rule.match.source)->to_string());
     }
-    return found.has_value();
+  }
+  if (!changed) return;
+  add_held(edit.records, table_, false, [&](const Record& record) {
+    return is_suspended(record, protection) != is_suspended(record, table_.protection());
   });
-  if (changed) add_removals(edit.records, table_, protector);
 }
 
 void Book::try_out(const Edit& edit, const Circumstances& circumstances, Edited& result) {
@@ -288,7 +301,7 @@ void Book::try_out(const Edit& edit, const Circumstances& circumstances, Edited&
     result.refusal = "it would drop every source that no other rule allows; force it if that is meant";
   } else if (std::ranges::any_of(edit.records, blocks_every_request)) {
     result.refusal = "it would refuse all of a service's requests; force it if that is meant";
-  } else if (cut.size() > kFewClients && result.cut_off_share > circumstances.max_cut_off_share) {
+  } else if (live.share(without_named(cut, edit.records)) > circumstances.max_cut_off_share) {
     result.refusal =
         fmt::format("it would cut off {:.0f}% of live clients, {} among them; force it if that is meant",
                     100 * result.cut_off_share, cut.front().address.to_string());

@@ -39,7 +39,7 @@ struct Edit {
   std::vector<Record> records;
   bool force = false;             ///< Even if it cuts off live clients.
   bool dry_run = false;           ///< Says what would happen, and changes nothing.
-  bool refuse_protected = false;  ///< Rather than leave out the rules that would block a protected address.
+  bool refuse_protected = false;  ///< Rather than suspend the rules that would block a protected address.
   std::vector<std::string> lists;
   Version undone;
   size_t undone_removals = SIZE_MAX;  ///< That version removed no more rules.
@@ -57,7 +57,7 @@ struct Circumstances {
 struct Edited {
   std::optional<std::string> refusal;  ///< If set, nothing changed.
   Applied applied;
-  size_t left_out = 0;  ///< Rules that would have blocked a protected address.
+  size_t left_out = 0;  ///< Its rules that are suspended, since they would block a protected address.
   size_t kept = 0;      ///< Later changes that an undo left alone.
   bool touches_protection = false;
   double cut_off_share = 0;
@@ -94,7 +94,6 @@ class Book {
   Table table_;
   std::vector<std::string> names_;  // by ListId
   std::set<std::pair<Prefix, ListId>> protected_;
-  PrefixSet protected_addresses_;
 };
 
 }  // namespace seawall::rules

@@ -55,7 +55,9 @@ std::string join_entry(std::string_view first, std::string_view second) {
   if (second.starts_with('/')) second.remove_prefix(1);
   const std::string prefix = fmt::format("{}/{}", first, second);
   const bool is_end = second == "255.255.255.255" && first.starts_with("255.");
-  return is_entry(prefix) && !is_end ? prefix : fmt::format("{}-{}", first, second);
+  // A mistyped netmask must not become the end of a range.
+  const bool is_mask = second.starts_with("255.") && !first.starts_with("255.");
+  return (is_entry(prefix) || is_mask) && !is_end ? prefix : fmt::format("{}-{}", first, second);
 }
 
 /// Two addresses, or an address and a count, seldom make a network with no host bits by chance.
@@ -74,17 +76,23 @@ bool is_single(std::string_view first, std::string_view second) {
          parse_list_entry(join_entry(first, second)) == std::vector{Prefix(*address, address->bit_count())};
 }
 
-/// Whether a heading says that its column completes the one before it.
-bool heads_extent(std::string_view heading) {
+/// Whether a heading is one of `names`, which have a space on each side, apart from words such as "address".
+bool is_heading(std::string_view heading, std::string_view names) {
   const std::string lower = absl::AsciiStrToLower(view(heading));
   const std::vector<std::string> words = absl::StrSplit(lower, absl::ByAnyChar(" _-"), absl::SkipEmpty());
   std::string name;
   for (const std::string& word : words) {
     if (!absl::StrContains(" ip address addr range subnet network ", " " + word + " ")) name += word;
   }
-  return absl::StrContains(" end endip ipend last lastip mask netmask prefixlength prefixlen ",
-                           " " + name + " ");
+  return absl::StrContains(view(names), " " + name + " ");
 }
+
+constexpr std::string_view kSizeHeadings = " mask netmask prefixlength prefixlen ";
+constexpr std::string_view kStartHeadings = " start startip ipstart begin ";
+constexpr std::string_view kEndHeadings = " end endip ipend ";
+/// These may as well be the first and the latest address of an account.
+constexpr std::string_view kFirstHeadings = " first firstip ";
+constexpr std::string_view kLastHeadings = " last lastip ";
 
 /// Of IPv4, counting overlaps once.
 std::uint64_t count_addresses(std::vector<Prefix> prefixes) {
@@ -167,6 +175,13 @@ class TableReader {
   }
 
  private:
+  /// What each row must show for the next column to count as its last address.
+  enum class Proof : std::uint8_t {
+    none,     ///< The user or the headings have said so.
+    network,  ///< The two span exactly one network.
+    length,   ///< A third column gives that network's length.
+  };
+
   /// Every row of a table with semicolons begins as a comment if its first column is empty. Only a heading
   /// tells it from a list whose entries are all commented out.
   void find_column_in_comments() {
@@ -217,8 +232,9 @@ class TableReader {
             *extent_column_ + 1);
       }
     }
-    if (only_heading_shows_extent_ && !extent.empty() && !is_entry(extent) &&
-        !is_network(last_entry_, extent) && !is_single(last_entry_, extent)) {
+    const bool is_odd_length = only_heading_shows_extent_ && !extent.empty() && !is_entry(extent) &&
+                               !is_network(last_entry_, extent) && !is_single(last_entry_, extent);
+    if (is_odd_length || !proves_extent(fields)) {
       throw InputError(
           "line {0}: does {1} give the size of the network? Say --column {2}-{3} if so, or --column {2}-{2} "
           "for single addresses",
@@ -314,10 +330,31 @@ class TableReader {
     if (extent_column_) return;
     const std::string_view first = field_at(fields, *column_);
     const std::string_view second = field_at(fields, *column_ + 1);
+    const auto is_headed = [&](size_t offset, std::string_view headings) {
+      return is_heading(field_at(names, *column_ + offset), headings);
+    };
     const bool by_heading =
-        heads_extent(field_at(names, *column_ + 1)) && is_entry(join_entry(first, second));
-    if (by_heading || (is_entry(second) && is_network(first, second))) extent_column_ = *column_ + 1;
+        is_entry(join_entry(first, second)) &&
+        (is_headed(1, kSizeHeadings) || is_headed(1, kEndHeadings) || is_headed(1, kLastHeadings));
+    if (!by_heading && !(is_entry(second) && is_network(first, second))) return;
+    extent_column_ = *column_ + 1;
     only_heading_shows_extent_ = by_heading && second.empty();
+    const bool is_range = is_headed(0, kStartHeadings) && is_headed(1, kEndHeadings);
+    if (is_headed(1, kSizeHeadings) || (is_range && wanted_column_.empty())) return;
+    const bool is_pair = is_range || (is_headed(0, kFirstHeadings) && is_headed(1, kLastHeadings));
+    const bool is_bare = names.size() < 2 && wanted_column_.empty();
+    needed_proof_ = is_pair || is_bare ? Proof::network : Proof::length;
+  }
+
+  /// A guess at the next column never widens an entry. The row itself must bear it out.
+  [[nodiscard]] bool proves_extent(const Fields& fields) const {
+    const std::string_view last = field_at(fields, *extent_column_);
+    if (needed_proof_ == Proof::none || last.empty() || is_single(last_entry_, last)) return true;
+    const std::vector<Prefix> entry = parse_list_entry(join_entry(last_entry_, last));
+    if (entry.size() != 1) return false;
+    const std::string_view length = field_at(fields, *extent_column_ + 1);
+    return needed_proof_ == Proof::network || last.starts_with("255.") ||
+           (!is_entry(length) && entry == parse_list_entry(join_entry(last_entry_, length)));
   }
 
   static std::optional<size_t> resolve_column(const Fields& names, std::string_view wanted) {
@@ -345,6 +382,7 @@ class TableReader {
   std::optional<size_t> column_;
   std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
   bool only_heading_shows_extent_ = false;
+  Proof needed_proof_ = Proof::none;
   bool has_remarks_ = false;       // as in "192.0.2.1 ; why", which no spreadsheet writes
   size_t first_entry_column_ = 0;  // in the first row
   size_t widest_row_ = 0;

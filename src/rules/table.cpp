@@ -23,7 +23,13 @@ std::uint64_t fingerprint(const Record& record) {
 
 }  // namespace
 
+bool is_suspended(const Record& record, const PrefixSet& protection) {
+  const bool blocks = record.rule.action == Action::drop || record.rule.action == Action::limit;
+  return blocks && !record.remove && !record.request && protection.container_of(record.rule.match.source);
+}
+
 struct Table::Writers {
+  const PrefixSet& former_protection;
   PageWriter stored;
   PageWriter inverse;
   PageWriter undo;
@@ -35,8 +41,9 @@ Record Table::Slot::to_record(const Prefix& source, const RequestKey& request) c
   return {{.rule = {{source, conditions}, action, rate_pps}}, list, expires, since, request};
 }
 
-Applied Table::apply(std::span<const Record> changes) {
-  Writers out;
+Applied Table::apply(std::span<const Record> changes, std::optional<PrefixSet> protection) {
+  if (protection) std::swap(*protection, protection_);
+  Writers out{protection ? *protection : protection_};
   std::optional<Prefix> crowded;
   while (!changes.empty()) {
     if (const RequestKey& request = changes.front().request) {
@@ -67,13 +74,13 @@ Applied Table::apply(std::span<const Record> changes) {
 void Table::apply_alike(Slots& slots, std::span<const Record>& changes, Writers& out) {
   const Record& first = changes.front();
   const Match& match = first.rule.match;
-  const auto before = strongest(slots, match);
+  const auto before = strongest(slots, first, out.former_protection);
   while (!changes.empty() && changes.front().rule.match == match &&
          changes.front().request == first.request) {
     apply_one(slots, changes.front(), out);
     changes = changes.subspan(1);
   }
-  const auto after = strongest(slots, match);
+  const auto after = strongest(slots, first, protection_);
   if (before != after)
     out.served.add(after ? Record{{.rule = *after}, {}, 0, {}, first.request} : removal(first));
 }
@@ -86,7 +93,12 @@ void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
   const auto old =
       slot == slots.end() ? std::nullopt : std::optional(slot->to_record(rule.match.source, change.request));
   if (change.remove ? !old : old && old->rule == rule && old->expires == change.expires) {
-    ++out.tally.unchanged;
+    if (old && is_suspended(*old, out.former_protection) != is_suspended(*old, protection_)) {
+      out.stored.add(*old);
+      out.inverse.add(*old);
+    } else {
+      ++out.tally.unchanged;
+    }
     return;
   }
   ++(change.remove ? out.tally.removed : old ? out.tally.replaced : out.tally.added);
@@ -140,12 +152,12 @@ void Table::index(const Record& record, int step) {
   }
 }
 
-std::optional<Rule> Table::strongest(const Slots& slots, const Match& match) {
+std::optional<Rule> Table::strongest(const Slots& slots, const Record& like, const PrefixSet& protection) {
   std::optional<Rule> best;
   for (const Slot& slot : slots) {
-    if (slot.conditions != match.conditions) continue;
-    const Rule rule{match, slot.action, slot.rate_pps};
-    if (!best || precedes(rule, *best)) best = rule;
+    if (slot.conditions != like.rule.match.conditions) continue;
+    const Record held = slot.to_record(like.rule.match.source, like.request);
+    if (!is_suspended(held, protection) && (!best || precedes(held.rule, *best))) best = held.rule;
   }
   return best;
 }
@@ -173,6 +185,7 @@ std::vector<Record> Table::covering(const IpAddress& address) const {
     if (entry == by_source_.end()) continue;
     for (const Slot& slot : entry->second) records.push_back(slot.to_record(entry->first));
   }
+  std::erase_if(records, [&](const Record& record) { return is_suspended(record, protection_); });
   return records;
 }
 

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "rules/pages.hpp"
+#include "rules/prefix_set.hpp"
 
 namespace seawall::rules {
 
@@ -30,10 +31,16 @@ struct Applied {
   std::optional<Prefix> crowded;  ///< One that now has more than kMaxRulesOnOnePrefix.
 };
 
+/// A block inside a protected prefix stays in its list, but sites do not get it. A wider block gives way to
+/// that prefix's own allow rule, which is longer.
+bool is_suspended(const Record& record, const PrefixSet& protection);
+
 class Table {
  public:
-  /// The changes are in the order of compare_keys(), with no key twice.
-  Applied apply(std::span<const Record> changes);
+  /// The changes are in the order of compare_keys(), with no key twice. If they bring a new `protection`,
+  /// they repeat every record that it suspends or wakes. So does the log, whose replay then needs no search.
+  Applied apply(std::span<const Record> changes, std::optional<PrefixSet> protection = {});
+  [[nodiscard]] const PrefixSet& protection() const { return protection_; }
 
   /// Whether a later write has changed what `undo`, a record of that version's Applied::undo, would put back.
   [[nodiscard]] bool has_changed_since(Version version, const Record& undo, LogTime now) const;
@@ -42,7 +49,7 @@ class Table {
   [[nodiscard]] std::optional<Record> find(const Record& key) const;
   /// In no order.
   void for_each(const std::function<void(const Record&)>& visit) const;
-  /// The rules for packets whose source holds the address.
+  /// The rules in force for packets whose source holds the address.
   [[nodiscard]] std::vector<Record> covering(const IpAddress& address) const;
   [[nodiscard]] std::vector<Record> expired(LogTime now) const;
   /// Zero if nothing expires.
@@ -68,7 +75,7 @@ class Table {
   using Slots = absl::InlinedVector<Slot, 1>;
   struct Writers;
 
-  static std::optional<Rule> strongest(const Slots& slots, const Match& match);
+  static std::optional<Rule> strongest(const Slots& slots, const Record& like, const PrefixSet& protection);
   static bool is_crowded(const Slots& slots);
   /// Applies those at the front that differ only in their list, and takes them off.
   void apply_alike(Slots& slots, std::span<const Record>& changes, Writers& out);
@@ -79,6 +86,7 @@ class Table {
   std::map<RequestKey, Slots> by_request_;
   absl::btree_multiset<std::pair<LogTime, Prefix>> expiries_;
   absl::flat_hash_map<ListId, size_t> list_sizes_;
+  PrefixSet protection_;
   size_t size_ = 0;
   size_t detailed_size_ = 0;
   size_t request_size_ = 0;

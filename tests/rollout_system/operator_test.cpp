@@ -160,7 +160,7 @@ TEST_F(OperatorTest, ARetriedWriteAppliesOnceAlsoAfterACrash) {
 
 TEST_F(OperatorTest, SyncsListsAndRestoresABackup) {
   EXPECT_THAT(succeeds({"rules", "sync", "feed", file("192.0.2.1\n192.0.2.2\n198.18.0.1\n")}),
-              HasSubstr("2 added, 1 left out as protected"));
+              HasSubstr("3 added, 1 suspended as protected"));
   const std::string backup = file("");
   succeeds({"rules", "backup", backup});
   const std::string newer = file("ip,why\n192.0.2.2,a\n192.0.2.3,b\n");

@@ -89,7 +89,19 @@ TEST_F(BookTest, NothingBlocksAProtectedPrefix) {
   EXPECT_THROW(change("protected", "drop 10.9.9.9"), InputError);
 
   const Edited undone = write({Edit::Kind::undo, "", read_all(protecting.applied.undo.pages)});
-  EXPECT_THAT(lines(undone.applied.served), ElementsAre("remove 10.1.2.0/24", "drop 10.1.2.3/32"));
+  EXPECT_THAT(lines(undone.applied.served),
+              testing::UnorderedElementsAre("remove 10.1.2.0/24", "limit 1 10.1.2.0/24 flags syn",
+                                            "drop 10.1.2.3/32", "drop 10.1.2.5/32"));
+}
+
+TEST_F(BookTest, TheGuardIsWaivedOnlyForAFewHostsThatTheChangeNames) {
+  const std::vector<LiveClient> sample = {{IpAddress::from_v4(0x0a000001), 30},
+                                          {IpAddress::from_v4(0x0a000102), 30}};
+  world.clients = std::make_shared<LiveClients>(sample, std::vector<std::uint16_t>{443});
+  world.max_cut_off_share = 0.1;
+  EXPECT_TRUE(change("a", "10.0.0.0/24").refusal);
+  EXPECT_TRUE(change("a", "10.0.0.1\n10.0.0.0/8").refusal);
+  EXPECT_FALSE(change("a", "10.0.0.1").refusal);
 }
 
 TEST_F(BookTest, AFullTableRefusesTheWholeWrite) {

@@ -209,6 +209,19 @@ TEST(ListFile, AnEntryInTwoColumnsIsNeverReadAsOneAddress) {
             "192.0.2.0/32 192.0.2.77/32 192.0.2.78/32");
 }
 
+TEST(ListFile, AGuessAtTheNextColumnWidensNoEntry) {
+  for (const std::string heading : {"ip,last_ip\n", "first_ip,last_ip\n", "ip,end\n", "a,b\n", ""}) {
+    const std::string file = heading + "11.0.0.4,11.0.0.7\n23.4.5.6,185.1.2.3\n";
+    expect_refusal(file, "", "--column 1-2");
+    expect_refusal(file, "1", "--column 1-1");
+    EXPECT_EQ(read(file, "1-1"), "11.0.0.4/32 23.4.5.6/32");
+  }
+  expect_refusal("attacker,victim\n11.0.0.4,11.0.0.7\n", "attacker", "--column 1-1");
+  expect_refusal("start_ip,end_ip\n23.4.5.6,185.1.2.3\n", "start_ip", "--column 1-1");
+  expect_refusal("11.0.0.0,255.255.0.255\n", "1-2", "is not an address");
+  EXPECT_EQ(read("first_ip,last_ip\n11.0.0.0,11.0.0.255\n"), "11.0.0.0/24");
+}
+
 TEST(ListFile, ACloudsRangesAreReadWhole) {
   constexpr std::string_view kRanges = R"({
   "syncToken": "1700000000",
