@@ -41,10 +41,11 @@ void ControllerLogic::configure(Setup setup) {
 
 void ControllerLogic::handle_leadership(std::optional<store::Term> term) {
   term_ = term;
-  claims_ = Claims(term.value_or(store::Term{}));
+  claims_ = Claims(term.value_or(store::Term{}), surroundings_.store.epoch());
   claims_.set_members(setup_.sites, setup_.gateways);
   strays_.clear();
   skip_past_.reset();
+  is_accepted_ = false;
   reload();
 }
 
@@ -91,21 +92,26 @@ void ControllerLogic::take_up(store::Term term, std::vector<store::Entry> entrie
 
 void ControllerLogic::lead(Recovered recovered) {
   stored::State& state = recovered.state;
-  const bool is_lost = claims_.show_loss(state);
+  const bool is_accepted = std::exchange(is_accepted_, false);
+  const bool is_lost = claims_.show_loss(state) && !is_accepted;
   if (is_lost || skip_past_) {
-    const Version seen = std::max(claims_.seen(), std::exchange(skip_past_, {}).value_or(Version{}));
+    // The first term is the time of the store's start, which is past the numbers of nodes that are not heard.
+    const store::Term first_term = surroundings_.store.first_term();
+    const Version seen = std::max(
+        {claims_.seen(), std::exchange(skip_past_, {}).value_or(Version{}), Version{first_term.value}});
     if (is_lost) {
       state.set_on_hold(true);
       state.set_lost_in_term(term_->value);
     }
+    if (is_accepted) note_checked(state, first_term);
     // A deposed leader sees the same, but its write fails.
-    const auto on_skipped = [this, term = term_, is_lost, head = state.head(), seen] {
+    const auto on_skipped = [this, term = term_, is_lost, head = state.head()] {
       if (is_lost) {
         spdlog::error(
-            "the store has lost rules: it ends at version {}, and sites have a version {} that it lacks. "
-            "They "
-            "keep theirs until `seawall rules restore` or `seawall rules resume`",
-            head, seen.value);
+            "the store has lost rules, and ends at version {}. Sites keep theirs until `seawall rules "
+            "restore` "
+            "or `seawall rules resume`",
+            head);
       }
       if (term == term_) next_load_ = {};
     };
@@ -115,13 +121,23 @@ void ControllerLogic::lead(Recovered recovered) {
   publish_clients();
 }
 
+void ControllerLogic::resume(bool accepts_loss) {
+  // A node that is yet to be heard may have a higher number. Without a skip, it would bring a hold after all.
+  const store::Epoch epoch = surroundings_.store.epoch();
+  const bool is_in_doubt = !leader_->is_checked() ||
+                           (epoch.replaces_another() && leader_->state().skipped_to() < epoch.founded_ms);
+  if (accepts_loss) leader_->accept_loss();
+  if (leader_->is_on_hold() || !is_in_doubt) return leader_->resume();
+  skip_past_ = leader_->head();
+  is_accepted_ = is_replaced_ = true;
+}
+
 void ControllerLogic::judge_claims(Instant now) {
   const stored::State& state = leader_->state();
   is_replaced_ = claims_.show_loss(state);
   if (is_replaced_ || leader_->is_on_hold()) return;
-  if (!claims_.may_show_loss(state)) leader_->note_sites_agree();
   if (!leader_->is_checked()) {
-    if (claims_.are_enough()) leader_->note_checked();
+    if (claims_.are_enough(state)) leader_->note_checked();
     return;
   }
   // A site that followed an abandoned store needs a snapshot above its number. Each gets one such in a term.

@@ -21,6 +21,8 @@ class ControllerLogic {
   void handle_clients(const mesh::Peer& from, ByteView payload, Instant now);
   void handle_session(const mesh::Peer& peer);
   void tick(Instant now);
+  /// The operator accepts the leader's rules for good, and with `accepts_loss` all else that its store has.
+  void resume(bool accepts_loss);
 
   /// Null unless this controller leads and is ready.
   [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }
@@ -55,6 +57,7 @@ class ControllerLogic {
   Claims claims_;
   std::map<NodeId, Instant> strays_;  // sites, and when to skip for their sake
   std::optional<Version> skip_past_;
+  bool is_accepted_ = false;  // by the operator, as of that skip
 
   std::map<NodeId, Sample> samples_;
   std::map<rules::Match, rules::Record> abusers_;  // waiting to be written

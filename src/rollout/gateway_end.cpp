@@ -5,8 +5,8 @@
 #include <sstream>
 
 #include "base/error.hpp"
-#include "base/files.hpp"
 #include "base/random.hpp"
+#include "base/state_file.hpp"
 #include "node/node.hpp"
 #include "rollout/gateway_logic.hpp"
 #include "rollout/thread.hpp"
@@ -24,26 +24,25 @@ class GatewayEnd::Shell {
  public:
   Shell(node::Node& node, std::function<ClientSample()> sample_clients)
       : mesh_(node.mesh()),
-        partners_file_(node.directories().state / "partners"),
-        request_rules_file_(node.directories().state / "request-rules"),
-        version_file_(node.directories().state / "rules-version"),
+        partners_file_(node.loop(), node.directories().state / "partners"),
+        request_rules_file_(node.loop(), node.directories().state / "request-rules"),
+        version_file_(node.loop(), node.directories().state / "rules-version"),
         authority_(node.authority()),
         thread_(node.loop(), 1),
         logic_(mesh_, on_thread(thread_)),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
-        sampler_(node.loop(), kSamplePeriod, [this, sample = std::move(sample_clients)](Instant) {
-          send(sample());
-          save_version();
-        }) {
+        sampler_(node.loop(), kSamplePeriod,
+                 [this, sample = std::move(sample_clients)](Instant) { send(sample()); }) {
     mesh_.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
       logic_.handle_datagram(from, payload, Clock::now());
     });
     mesh_.on_receive(mesh::Topic::rules, [this](const mesh::Peer& from, ByteView payload) {
       logic_.handle_page(from, payload, Clock::now());
+      save_version();
     });
     mesh_.on_receive(mesh::Topic::abuse, [this](const mesh::Peer& from, ByteView payload) {
       if (from.role == Role::gateway) return on_spending(payload);
-      if (logic_.handle_partners(from, payload)) save(partners_file_, partners().message());
+      if (logic_.handle_partners(from, payload)) partners_file_.save(partners().message());
     });
     load_partners();
     load_request_rules();
@@ -51,6 +50,10 @@ class GatewayEnd::Shell {
     mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
+    node.add_need("the newest request rules, so it serves nobody", [this] { return !is_behind(); });
+    node.add_need("a disk that takes its copy of the rules", [this] {
+      return !version_file_.has_failed() && !request_rules_file_.has_failed() && !partners_file_.has_failed();
+    });
     node.add_status("rules", [this] {
       return http::Json{{"holds", logic_.archive().newest().value},
                         {"released", logic_.released().value},
@@ -76,36 +79,35 @@ class GatewayEnd::Shell {
 
   [[nodiscard]] const Partners& partners() const { return logic_.partners(); }
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return logic_.request_rules(); }
+  [[nodiscard]] bool is_behind() const { return logic_.is_behind(); }
 
   std::function<void(ByteView)> on_spending = [](ByteView) {};
 
  private:
   void load_partners() {
-    if (!std::filesystem::exists(partners_file_)) return;
-    auto partners = Partners::from_message(as_bytes(read_file(partners_file_)));
+    if (!std::filesystem::exists(partners_file_.path())) return;
+    auto partners = Partners::from_message(as_bytes(read_file(partners_file_.path())));
     if (partners) return logic_.restore(std::move(*partners));
     spdlog::warn("{} is damaged, so partners are unknown until a controller is heard",
-                 partners_file_.string());
+                 partners_file_.path().string());
   }
 
   void load_request_rules() try {
-    if (!exists(request_rules_file_)) return;
-    auto records = rules::parse_changes(read_file(request_rules_file_));
+    if (!exists(request_rules_file_.path())) return;
+    auto records = rules::parse_changes(read_file(request_rules_file_.path()));
     const auto is_request_rule = [](const rules::Record& record) { return record.request && !record.remove; };
     if (records.size() > rules::kMaxRequestRules || !std::ranges::all_of(records, is_request_rule))
       throw InputError("no gateway wrote it");
     saved_request_rules_ = records;
     logic_.restore(std::move(records));
   } catch (const InputError& error) {
-    spdlog::warn("ignoring {}: {}", request_rules_file_.string(), error.what());
+    spdlog::warn("ignoring {}: {}", request_rules_file_.path().string(), error.what());
   }
 
   void save_request_rules() {
     if (saved_request_rules_ == request_rules()) return;
     saved_request_rules_ = request_rules();
-    std::string text;
-    for (const rules::Record& record : request_rules()) text += rules::to_string(record) + "\n";
-    save(request_rules_file_, std::move(text));
+    request_rules_file_.save(to_text(request_rules()));
   }
 
   /// The version, its term, and a checksum that also shows whose mesh wrote them.
@@ -115,13 +117,13 @@ class GatewayEnd::Shell {
   }
 
   void load_version() {
-    if (!exists(version_file_)) return;
+    if (!exists(version_file_.path())) return;
     Stamp stamp;
-    const std::string line = read_file(version_file_);
+    const std::string line = read_file(version_file_.path());
     std::istringstream(line) >> stamp.version.value >> stamp.term.value;
     is_from_0_2_0_ = line == fmt::format("{}\n", stamp.version.value);
     if (!is_from_0_2_0_ && line != to_line(stamp))
-      return spdlog::warn("ignoring {}, which is damaged or another mesh's", version_file_.string());
+      return spdlog::warn("ignoring {}, which is damaged or another mesh's", version_file_.path().string());
     saved_ = stamp;
     logic_.remember(stamp);
   }
@@ -130,21 +132,12 @@ class GatewayEnd::Shell {
     if (logic_.received().version < (is_from_0_2_0_ ? saved_.version : saved_.version.next())) return;
     is_from_0_2_0_ = false;
     saved_ = logic_.received();
-    save(version_file_, to_line(saved_));
-  }
-
-  void save(Path file, std::string content) {
-    thread_.run(
-        [file = std::move(file), content = std::move(content)] {
-          write_file(file, content);
-          return true;
-        },
-        [](const Outcome<bool>& outcome) {
-          if (!outcome.value) spdlog::warn("{}", outcome.error);
-        });
+    version_file_.save(to_line(saved_),
+                       [this, version = saved_.version] { logic_.note_on_disk(version, Clock::now()); });
   }
 
   void tick(Instant now) {
+    logic_.set_disk_works(!version_file_.is_stuck());
     logic_.tick(now);
     save_request_rules();
     if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(logic_.leader()), mesh::Topic::abuse)) return;
@@ -170,10 +163,10 @@ class GatewayEnd::Shell {
   }
 
   mesh::Mesh& mesh_;
-  Path partners_file_;
-  Path request_rules_file_;
+  StateFile partners_file_;
+  StateFile request_rules_file_;
   std::vector<rules::Record> saved_request_rules_;
-  Path version_file_;
+  StateFile version_file_;
   std::uint64_t authority_;
   Stamp saved_;
   bool is_from_0_2_0_ = false;  // The file, which then has only the version.
@@ -195,6 +188,10 @@ void GatewayEnd::block(const Prefix& source, Duration lifetime, std::uint32_t sy
 
 const std::vector<rules::Record>& GatewayEnd::request_rules() const {
   return shell_->request_rules();
+}
+
+bool GatewayEnd::is_behind() const {
+  return shell_->is_behind();
 }
 
 void GatewayEnd::on_spending(std::function<void(ByteView)> handler) {

@@ -39,13 +39,15 @@ class GatewayEnd {
   ~GatewayEnd();
 
   /// Asks for a rule in the list "abusers" that drops `source` for `lifetime`. A repeat renews it. Protected
-  /// addresses are left out, and a request may be lost when the controllers change leader. With `syns_per_s`,
+  /// addresses are spared, and a request may be lost when the controllers change leader. With `syns_per_s`,
   /// the rule only limits its new connections.
   void block(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s = 0);
   /// The list "protected". It is kept on disk, for a start without controllers.
   [[nodiscard]] const Partners& partners() const;
   /// Those in force. They are kept on disk too.
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const;
+  /// Whether the mesh has newer ones, so that this gateway must judge no request.
+  [[nodiscard]] bool is_behind() const;
   /// For what other gateways send under Topic::abuse: their clients' use of those rules' limits.
   void on_spending(std::function<void(ByteView message)> handler);
 

@@ -1,9 +1,5 @@
 #include "rollout/gateway_logic.hpp"
 
-#include <spdlog/spdlog.h>
-
-#include "base/error.hpp"
-
 namespace seawall::rollout {
 namespace {
 
@@ -13,13 +9,36 @@ constexpr Duration kAskPeriod = 100ms;
 
 void GatewayLogic::handle_datagram(const mesh::Peer& from, ByteView payload, Instant now) {
   if (from.role == Role::site) {
-    if (const auto ask = decode<wire::Ask>(payload)) handle_ask(from.id, *ask);
+    if (const auto ask = decode<wire::Ask>(payload)) handle_ask(from.id, *ask, now);
   } else if (from.role == Role::controller) {
     if (const auto answer = decode<wire::Answer>(payload)) handle_answer(from.id, *answer, now);
   }
 }
 
-void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask) {
+void GatewayLogic::restore(std::vector<rules::Record> request_rules) {
+  request_rules_ = std::move(request_rules);
+  digest_ = digest_of(request_rules_);
+}
+
+void GatewayLogic::note_on_disk(Version version, Instant now) {
+  on_disk_ = version;
+  if (mesh_.find_peer(leader_) != nullptr) ask(leader_, now);
+}
+
+// Sites are less trusted, so the controllers' word outranks theirs, and it takes most of those that are
+// heard.
+bool GatewayLogic::lacks_request_rules(Instant now) const {
+  if (vouches_ && now < vouched_for_ + kLease && in_force_ >= released_) return false;
+  int balance = 0;
+  for (const auto& [site, report] : reports_) {
+    if (now < report.heard + kLease)
+      balance += report.version > in_force_ && report.digest != digest_ ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask, Instant now) {
+  if (ask.in_service()) reports_[site] = {now, {ask.request_rules_version()}, ask.request_rules_digest()};
   wire::Answer answer = vouches_ ? vouch_for(ask) : wire::Answer();
   answer.set_released(released_.value);
   answer.set_released_term(released_term_.value);
@@ -31,7 +50,10 @@ void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask) {
 void GatewayLogic::handle_answer(NodeId controller, const wire::Answer& answer, Instant now) {
   if (!subscriber_.heeds({answer.leader_term()})) return;
   leader_ = controller;
-  if (asked_at(answer, mesh_)) vouches_ = true;
+  if (const auto asked = asked_at(answer, mesh_)) {
+    vouches_ = true;
+    vouched_for_ = std::max(vouched_for_, *asked);
+  }
   if (Version{answer.released()} <= released_) return;
   released_ = {answer.released()};
   released_term_ = {answer.released_term()};
@@ -43,12 +65,7 @@ void GatewayLogic::handle_page(const mesh::Peer& from, ByteView payload, Instant
   if (!page || from.role != Role::controller) return;
   DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
   if (!delta) return;
-  try {
-    logged_.apply(delta->pages.pages, delta->is_snapshot);
-    has_news_ = true;
-  } catch (const Error& error) {
-    spdlog::error("cannot read the request rules of version {}: {}", delta->version.value, error.what());
-  }
+  has_news_ |= logged_.apply(*delta);
   archive_.append(std::move(delta));
   feed_.pump();
   next_ask_ = now;
@@ -70,8 +87,11 @@ void GatewayLogic::tick(Instant now) {
   feed_.pump();
   archive_.compact(released_);
   // A restarted gateway must not go back through old versions while it catches up.
-  if (vouches_ && archive_.newest() >= released_ && std::exchange(has_news_, false))
-    request_rules_ = logged_.records();
+  if (vouches_ && archive_.newest() >= released_ && archive_.newest() > in_force_) {
+    if (std::exchange(has_news_, false)) restore(logged_.records());
+    in_force_ = archive_.newest();
+  }
+  is_behind_ = lacks_request_rules(now);
   if (now < next_ask_) return;
   next_ask_ = now + kAskPeriod;
   for (const mesh::Peer& controller : mesh_.peers(Role::controller)) ask(controller.id, now);
@@ -84,6 +104,8 @@ void GatewayLogic::ask(NodeId controller, Instant now) {
   ask.set_received_term(subscriber_.term().value);
   ask.set_once_received(once_received_.version.value);
   ask.set_once_received_term(once_received_.term.value);
+  if (disk_works_) ask.set_on_disk(on_disk_.value);
+  ask.set_pages(subscriber_.pages_taken());
   ask.set_holds(archive_.newest().value);
   ask.set_released(released_.value);
   ask.set_in_service(vouches_);

@@ -21,15 +21,23 @@ class GatewayLogic {
   bool handle_partners(const mesh::Peer& from, ByteView payload);
   /// Those that an earlier run knew.
   void restore(Partners partners) { partners_ = std::move(partners); }
-  void restore(std::vector<rules::Record> request_rules) { request_rules_ = std::move(request_rules); }
+  void restore(std::vector<rules::Record> request_rules);
   /// What an earlier run had received. It shows a loss of the store even if every node has restarted.
-  void remember(Stamp stamp) { once_received_ = stamp; }
+  void remember(Stamp stamp) {
+    once_received_ = stamp;
+    on_disk_ = stamp.version;
+  }
+  /// A later run will remember this version. While the disk works, its acknowledgement waits for that.
+  void note_on_disk(Version version, Instant now);
+  void set_disk_works(bool works) { disk_works_ = works; }
   void handle_session(const mesh::Peer& peer, Instant now);
   void tick(Instant now);
 
   [[nodiscard]] const Archive& archive() const { return archive_; }
   [[nodiscard]] const Partners& partners() const { return partners_; }
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return request_rules_; }
+  /// Whether it lacks a released change of request rules.
+  [[nodiscard]] bool is_behind() const { return is_behind_; }
   [[nodiscard]] Stamp received() const { return {subscriber_.received(), subscriber_.term()}; }
   [[nodiscard]] Version released() const { return released_; }
   /// An earlier run may have been counted towards an acknowledgement. This one vouches only once the
@@ -39,7 +47,15 @@ class GatewayLogic {
   [[nodiscard]] NodeId leader() const { return leader_; }
 
  private:
-  void handle_ask(NodeId site, const wire::Ask& ask);
+  /// What a site that has a lease says of the request rules.
+  struct Report {
+    Instant heard;
+    Version version;
+    std::uint64_t digest = 0;
+  };
+
+  [[nodiscard]] bool lacks_request_rules(Instant now) const;
+  void handle_ask(NodeId site, const wire::Ask& ask, Instant now);
   void handle_answer(NodeId controller, const wire::Answer& answer, Instant now);
   void ask(NodeId controller, Instant now);
 
@@ -50,8 +66,15 @@ class GatewayLogic {
   Partners partners_;
   RequestRuleSet logged_;
   std::vector<rules::Record> request_rules_;  // in force
-  bool has_news_ = false;                     // for request_rules_
+  bool has_news_ = true;                      // for request_rules_
+  std::uint64_t digest_ = digest_of({});      // of request_rules_
+  Version in_force_;                          // zero while they are an earlier run's
+  std::map<NodeId, Report> reports_;
+  Instant vouched_for_;  // when the last question that the controllers answered was asked
+  bool is_behind_ = false;
   Stamp once_received_;
+  Version on_disk_;
+  bool disk_works_ = false;
   Version released_;
   store::Term released_term_;
   bool vouches_ = false;

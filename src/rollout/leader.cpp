@@ -192,7 +192,7 @@ void Leader::advance() {
   acknowledged_ = progress_.acknowledgeable(electorate, released(), acknowledged_, now_);
   const ClockReading reading{clock(), surroundings_.unix_time_ms() - (now_ - clock_origin_) % 1s / 1ms,
                              editor_.next_expiry() != 0};
-  writer_.advance(staged_, acknowledged_, reading, capacity_);
+  writer_.advance(progress_.releasable(staged_, now_), acknowledged_, reading, capacity_);
   answer_waiters();
   editor_.resume();
 }

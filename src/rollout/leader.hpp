@@ -48,16 +48,10 @@ class Leader {
 
   /// Ends the hold that follows a loss of the store, and lets the sites have the log as it now is.
   void resume() { writer_.resume(); }
-  /// The same, and gives up what else the store has lost.
+  /// Gives up what else the store has lost.
   void accept_loss() { writer_.accept_loss(); }
   /// Call once enough nodes have been heard, and have nothing that the log lacks.
   void note_checked() { writer_.note_checked(); }
-  /// Call once the sites that are still unheard are too few to show a loss.
-  void note_sites_agree() { sites_agree_ = true; }
-  /// The store stands in place of another, and the hold for that may be still to come.
-  [[nodiscard]] bool expects_hold() const {
-    return surroundings_.store.epoch().replaces_another() && state().skipped_to() == 0 && !sites_agree_;
-  }
 
   /// Whether that has happened since the store last started from a disk. Until then nothing is sent.
   [[nodiscard]] bool is_checked() const { return rollout::is_checked(state(), first_term_); }
@@ -131,7 +125,6 @@ class Leader {
 
   Instant next_protection_;
   bool changing_roster_ = false;
-  bool sites_agree_ = false;
   bool expiring_ = false;
 };
 

@@ -29,6 +29,11 @@ bool is_checked(const stored::State& state, store::Term first_term) {
   return first_term.value == 0 || state.checked_in_term() == first_term.value;
 }
 
+void note_checked(stored::State& state, store::Term first_term) {
+  state.set_checked_in_term(first_term.value);
+  state.set_withheld_from(0);
+}
+
 void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
   sites_ = std::move(sites);
   gateways_ = std::move(gateways);
@@ -39,11 +44,12 @@ void Claims::hear(NodeId node, const wire::Ask& ask) {
                    {{ask.once_received()}, {ask.once_received_term()}}};
 }
 
-bool Claims::are_enough() const {
+bool Claims::are_enough(const stored::State& state) const {
+  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
   const size_t heard = std::ranges::count_if(gateways_, [&](NodeId id) { return claims_.contains(id); });
   const size_t with_rules =
       std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
-  return 2 * heard > gateways_.size() || 2 * with_rules >= gateways_.size() ||
+  return (2 * heard > gateways_.size() && !was_just_forced) || 2 * with_rules >= gateways_.size() ||
          reached_by_majority(sites_, [&](NodeId id) { return highest_at(id); }) != Version{};
 }
 
@@ -65,14 +71,10 @@ bool Claims::has_strayed(NodeId node, const stored::State& state) const {
 }
 
 bool Claims::show_loss(const stored::State& state) const {
+  if (epoch_.replaces_another() && state.head() == 0) return true;
   const auto strayed = [&](NodeId node) { return has_strayed(node, state); };
   return std::ranges::any_of(gateways_, strayed) ||
          2 * static_cast<size_t>(std::ranges::count_if(sites_, strayed)) > sites_.size();
-}
-
-bool Claims::may_show_loss(const stored::State& state) const {
-  const auto may_stray = [&](NodeId site) { return !claims_.contains(site) || has_strayed(site, state); };
-  return 2 * static_cast<size_t>(std::ranges::count_if(sites_, may_stray)) > sites_.size();
 }
 
 Version Claims::highest_at(NodeId node) const {

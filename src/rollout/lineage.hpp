@@ -20,24 +20,24 @@ void note_term(stored::State& state, store::Term term);
 
 /// Whether the log has been compared with the nodes' since the store last started from a disk.
 bool is_checked(const stored::State& state, store::Term first_term);
+void note_checked(stored::State& state, store::Term first_term);
 
 /// What each site and gateway has told the leader of one term that it has.
 class Claims {
  public:
-  explicit Claims(store::Term leader = {}) : leader_(leader) {}
+  explicit Claims(store::Term leader = {}, store::Epoch epoch = {}) : leader_(leader), epoch_(epoch) {}
 
   void set_members(std::vector<NodeId> sites, Roster gateways);
   void hear(NodeId node, const wire::Ask& ask);
 
-  /// Whether those that were heard would know of any acknowledged version: most gateways, or half of
-  /// them or most sites with their rules. An empty disk may have been lost along with the store.
-  [[nodiscard]] bool are_enough() const;
+  /// Whether those that were heard would know of any acknowledged version: half of the gateways or most sites
+  /// with their rules. Unless the store was just forced, most gateways will do even with empty disks.
+  [[nodiscard]] bool are_enough(const stored::State& state) const;
   /// Whether that node has a version that the log lacks.
   [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;
-  /// Whether a gateway has one, or most sites. One site's word must not stop the log.
+  /// Whether a gateway has one, or most sites. One site's word must not stop the log. An empty store in
+  /// place of another has lost everything, whatever the nodes say.
   [[nodiscard]] bool show_loss(const stored::State& state) const;
-  /// Whether most sites have one or have not been heard.
-  [[nodiscard]] bool may_show_loss(const stored::State& state) const;
   /// The highest number at a gateway, or at most sites.
   [[nodiscard]] Version seen() const;
   [[nodiscard]] Version highest_at(NodeId node) const;
@@ -51,6 +51,7 @@ class Claims {
   [[nodiscard]] bool is_foreign(Stamp stamp, const stored::State& state) const;
 
   store::Term leader_;
+  store::Epoch epoch_;
   std::vector<NodeId> sites_;
   Roster gateways_;
   std::map<NodeId, Claim> claims_;

@@ -212,12 +212,11 @@ void LogWriter::resume() {
 
 void LogWriter::accept_loss() {
   next_.set_lost_in_term(0);
-  resume();
+  write_next();
 }
 
 void LogWriter::note_checked() {
-  next_.set_checked_in_term(first_term_.value);
-  next_.set_withheld_from(0);
+  rollout::note_checked(next_, first_term_);
   write_next();
 }
 

@@ -66,7 +66,7 @@ class LogWriter {
 
   /// Ends a hold, with a skip to the head, so that no node passes through the versions before it.
   void resume();
-  /// The same, and forgets that anything was lost.
+  /// Forgets that anything was lost.
   void accept_loss();
   /// Records that the log has been checked against the other nodes.
   void note_checked();

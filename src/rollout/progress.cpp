@@ -43,6 +43,7 @@ void Progress::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
   if (node.run != ask.run()) {
     node.run = ask.run();
     node.holds = {};
+    node.pages = 0;
     node.advanced_at = now;
     if (!ask.in_service()) node.excused_until = std::max(node.excused_until, now + kTimeToCatchUp);
   }
@@ -50,11 +51,17 @@ void Progress::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
     node.holds = {ask.holds()};
     node.advanced_at = now;
   }
+  // Pages are no progress while a whole version waits for the filter.
+  if (std::exchange(node.pages, ask.pages()) < ask.pages() && ask.holds() >= ask.received())
+    node.advanced_at = now;
+  node.on_disk = ask.has_on_disk() ? std::optional(Version{ask.on_disk()}) : std::nullopt;
+  node.in_service = ask.in_service();
   node.knows_released = std::max(node.knows_released, Version{ask.released()});
   if (node.role == Role::site) node.capacity = {ask.room_for_rules(), ask.room_for_detailed_rules()};
 }
 
 void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instant now) {
+  const Version usual = releasable(head, now);
   for (auto& [id, node] : nodes_) {
     const mesh::Peer* peer = mesh.find_peer(id);
     if (peer != nullptr && peer->reachable) {
@@ -66,6 +73,7 @@ void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instan
     if (node.holds >= head || !node.is_awaited(now)) node.advanced_at = now;
     if (node.holds >= node.goal || staged >= node.goal)
       std::tie(node.goal, node.goal_set_at) = std::pair(head, now);
+    if (usual < node.goal) node.goal_set_at = now;  // most are as slow
     if (node.holds >= staged) node.excused_until = {};
     if (now > node.advanced_at + kPatience || now > node.goal_set_at + kLongestDebt)
       node.excused_until = now + kStuckExcuse;
@@ -80,8 +88,27 @@ Version Progress::staged(Version head, Instant now) const {
   return staged;
 }
 
+Version Progress::releasable(Version staged, Instant now) const {
+  Roster sites;
+  for (const auto& [id, node] : nodes_) {
+    if (node.role == Role::site && node.in_service && now < node.reachable_at + kSilence) sites.push_back(id);
+  }
+  const auto holds = [&](NodeId id) { return std::min(staged, nodes_.at(id).holds); };
+  return sites.empty() ? staged : reached_by_half(sites, holds);
+}
+
+Version Progress::noted(Version released, Instant now) const {
+  Roster gateways;
+  for (const auto& [id, node] : nodes_) {
+    if (node.role == Role::gateway && node.on_disk && node.is_awaited(now)) gateways.push_back(id);
+  }
+  const auto on_disk = [&](NodeId id) { return std::min(released, *nodes_.at(id).on_disk); };
+  return gateways.empty() ? released : reached_by_majority(gateways, on_disk);
+}
+
 Version Progress::acknowledgeable(const Electorate& electorate, Version released, Version already,
                                   Instant now) {
+  released = noted(released, now);
   Version everywhere = released;
   for (const auto& [id, node] : nodes_) {
     if (node.role == Role::site) everywhere = std::min(everywhere, node.has_standby ? already : node.holds);

@@ -25,9 +25,12 @@ class Progress {
     std::uint64_t run = 0;
     Version holds;
     Version knows_released;
+    std::optional<Version> on_disk;
+    std::uint64_t pages = 0;
+    bool in_service = false;
     rules::Capacity capacity{0, 0};
     Instant reachable_at;
-    Instant advanced_at;  ///< When it last lacked nothing, or took another version.
+    Instant advanced_at;  ///< When it last lacked nothing, or took another page.
     Version goal;         ///< What was newest at `goal_set_at`.
     Instant goal_set_at;
     Instant excused_until;
@@ -44,6 +47,8 @@ class Progress {
 
   /// The newest version, up to `head`, that every awaited node has.
   [[nodiscard]] Version staged(Version head, Instant now) const;
+  /// The newest version, up to `staged`, whose release leaves half of the announcing sites their leases.
+  [[nodiscard]] Version releasable(Version staged, Instant now) const;
   /// The newest version that may be acknowledged, given that `already` is.
   [[nodiscard]] Version acknowledgeable(const Electorate& electorate, Version released, Version already,
                                         Instant now);
@@ -54,6 +59,9 @@ class Progress {
   [[nodiscard]] const std::map<NodeId, Node>& nodes() const { return nodes_; }
 
  private:
+  /// The newest version, up to `released`, whose loss most gateways would notice after a power cut.
+  [[nodiscard]] Version noted(Version released, Instant now) const;
+
   std::map<NodeId, Node> nodes_;
   Version bridged_roster_;  // half of the roster before it know of this one
   Instant bridge_ends_;

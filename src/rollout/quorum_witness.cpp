@@ -19,7 +19,7 @@ void QuorumWitness::tick(store::Term term, const Claims& claims, Instant now) {
     --reads_in_flight_;
     if (!state) return;
     last_read_took_ = now_ - began;
-    const bool is_known = is_checked(*state, store_.first_term()) || claims.are_enough();
+    const bool is_known = is_checked(*state, store_.first_term()) || claims.are_enough(*state);
     const bool vouches = is_known && !state->on_hold() && !claims.show_loss(*state);
     for (auto& [to, answer] : answers) {
       answer.set_released(state->released());

@@ -1,15 +1,31 @@
 #include "rollout/request_rule_set.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "base/error.hpp"
+#include "base/random.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rollout {
 
-void RequestRuleSet::apply(std::span<const std::string> pages, bool is_snapshot) {
-  if (is_snapshot) records_.clear();
-  rules::PageReader reader(pages);
+std::string to_text(const std::vector<rules::Record>& request_rules) {
+  std::string text;
+  for (const rules::Record& record : request_rules) text += rules::to_string(record) + "\n";
+  return text;
+}
+
+std::uint64_t digest_of(const std::vector<rules::Record>& request_rules) {
+  return stable_hash(to_text(request_rules));
+}
+
+bool RequestRuleSet::apply(const Delta& delta) try {
+  bool has_changed = delta.is_snapshot;
+  if (delta.is_snapshot) records_.clear();
+  rules::PageReader reader(delta.pages.pages);
   while (const rules::Record* record = reader.next()) {
     if (record->rule.match.source != Prefix()) break;
     if (!record->request) continue;
+    has_changed = true;
     if (record->remove) {
       records_.erase(record->request);
     } else {
@@ -17,6 +33,10 @@ void RequestRuleSet::apply(std::span<const std::string> pages, bool is_snapshot)
       records_[record->request] = rules::parse_change(rules::to_string(*record));
     }
   }
+  return has_changed;
+} catch (const Error& error) {
+  spdlog::error("cannot read the request rules of version {}: {}", delta.version.value, error.what());
+  return true;
 }
 
 std::vector<rules::Record> RequestRuleSet::records() const {

@@ -1,16 +1,20 @@
-// The request rules of the log that a gateway relays.
+// The request rules of the log. Gateways enforce them, and sites tell a gateway that has missed some.
 #pragma once
 
 #include <map>
 
-#include "rules/pages.hpp"
+#include "rollout/protocol.hpp"
 
 namespace seawall::rollout {
 
+/// One on each line.
+std::string to_text(const std::vector<rules::Record>& request_rules);
+std::uint64_t digest_of(const std::vector<rules::Record>& request_rules);
+
 class RequestRuleSet {
  public:
-  /// It reads only the start of the pages, where request rules sort. Throws Error if that is damaged.
-  void apply(std::span<const std::string> pages, bool is_snapshot);
+  /// Returns whether they may have changed. It reads only the start of the pages, where request rules sort.
+  bool apply(const Delta& delta);
   [[nodiscard]] std::vector<rules::Record> records() const;
 
  private:

@@ -27,6 +27,7 @@ void SiteLogic::handle_answer(const mesh::Peer& from, ByteView payload, Instant 
   // A number that is high enough proves nothing if it is from a store that was replaced.
   const bool has_strayed = enforced() >= released && precedes(enforced_term_, {answer->released_term()});
   const bool vouches = asked && *asked <= now && !has_strayed;
+  if (vouches && released >= newest_request_rules_.version) released_request_rules_ = newest_request_rules_;
   if (from.role == Role::gateway) {
     offers_[from.id] = newest;
     if (newest > received() && !stalled_since_) stalled_since_ = now;
@@ -43,7 +44,11 @@ void SiteLogic::handle_page(const mesh::Peer& from, ByteView payload) {
   if (!page || (from.role != Role::controller && from.role != Role::gateway)) return;
   if (Version{page->version()} > received()) stalled_since_.reset();
   if (from.role == Role::controller && Version{page->version()} >= received()) stand_in_.reset();
-  if (auto delta = subscriber_.handle_page(from.id, std::move(*page))) installer_.add(std::move(delta));
+  DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
+  if (!delta) return;
+  if (request_rules_.apply(*delta))
+    newest_request_rules_ = {delta->version, digest_of(request_rules_.records())};
+  installer_.add(std::move(delta));
 }
 
 void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
@@ -102,6 +107,9 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_received(received().value);
   ask.set_received_term(subscriber_.term().value);
   ask.set_fresh_start(subscriber_.fresh_start());
+  ask.set_pages(subscriber_.pages_taken());
+  ask.set_request_rules_digest(released_request_rules_.value);
+  ask.set_request_rules_version(released_request_rules_.version.value);
   ask.set_holds(enforced().value);
   ask.set_in_service(lease_.until() > now);
   ask.set_room_for_rules(capacity_.rules);

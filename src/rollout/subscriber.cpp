@@ -28,6 +28,7 @@ DeltaPtr Subscriber::handle_page(NodeId from, wire::Page page) {
       page.index() != pages.size()) {
     return nullptr;
   }
+  ++pages_taken_;
   if (records > 0) pages.push_back(std::move(*page.mutable_page()));
   if (pages.size() * rules::kPageRecords < records) return nullptr;
 

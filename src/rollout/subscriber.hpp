@@ -29,6 +29,7 @@ class Subscriber {
   [[nodiscard]] Version received() const { return received_; }
   /// That wrote it.
   [[nodiscard]] store::Term term() const { return term_; }
+  [[nodiscard]] std::uint64_t pages_taken() const { return pages_taken_; }
 
  private:
   Version received_;
@@ -36,6 +37,7 @@ class Subscriber {
   store::Term leader_;
   bool awaits_snapshot_ = false;
   std::uint64_t fresh_starts_ = 0;
+  std::uint64_t pages_taken_ = 0;
   std::map<NodeId, Delta> incomplete_;
 };
 

@@ -115,6 +115,7 @@ def test_a_store_that_is_forced_on_a_wiped_mesh_takes_no_key_until_the_ledger_is
     else:
         mesh.kill("c-1")
         mesh.start("c-1", words="--force-store")
+    require(until(lambda: mesh.ctl("rules resume").code == 0, 40), "the rules did not resume")
     require(until(lambda: mesh.ask(timeout=2).status == 200, 40), "the service did not start")
     mesh.restart("c-1")
     require(until(mesh.leader, 30), "the store did not resume")

@@ -157,17 +157,15 @@ def test_a_wholly_new_set_of_nodes_runs_no_key_twice():
     assert_refused_until_forced(mesh, keys)
 
 
-def test_new_nodes_do_not_confirm_rules_resume_before_the_site_has_reported():
+def test_rules_resume_on_new_nodes_is_final_before_the_site_has_reported():
     mesh = Mesh().up()
     mesh.kill("a1", "c-1")
     mesh.origins, mesh.controllers = {"a": ["a2"]}, ["c-2"]
     mesh.init()
     mesh.start("a2", "c-2")
     mesh.found_again()
-    code, text = mesh.ctl("rules resume")
-    assert code != 0 and "sites have not reported" in text
-    mesh.reload("s1")
     mesh.must("rules resume")
+    mesh.reload("s1")
     assert until(lambda: mesh.ask(timeout=2).status == 200, 60)
 
 
@@ -179,6 +177,7 @@ def test_a_mesh_whose_sites_are_new_too_runs_no_key_twice():
     sh("rm -r state-*")
     mesh.start(*mesh.nodes())
     mesh.found_again()
+    mesh.must("rules resume")
     require(until(lambda: mesh.ask().status == 200, 30), "the service did not start")
     assert not until(lambda: mesh.ask(key=keys[0]).status == 200, 5)
 

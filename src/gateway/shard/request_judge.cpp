@@ -160,11 +160,13 @@ void RequestJudge::set_rules(const wire::RequestRules& rules, const UniqueFd& me
                       .counts = &meters_->counts.at(index)});
   }
   std::ranges::sort(rules_, {}, [](const Rule& rule) { return std::pair(rule.action, rule.digest); });
-  has_rules_ = !rules_.empty();
+  are_stale_ = rules.are_stale();
+  has_rules_ = !rules_.empty() || are_stale_;
 }
 
 std::optional<proxy::Refusal> RequestJudge::judge(const proxy::Query& query, bool is_spared, Instant now) {
   if (!is_new_request(query)) return std::nullopt;
+  if (are_stale_ && !is_spared) return proxy::Refusal::gateway_busy;
   const std::int64_t now_ns = RuleMeters::nanoseconds(now);
   Facts facts(query, key_);
   std::optional<proxy::Refusal> refusal;

@@ -23,6 +23,7 @@ class RequestJudge {
  private:
   struct Rule;
 
+  bool are_stale_ = false;
   bool has_rules_ = false;
   std::vector<Rule> rules_;  // in order of their actions
   TraitKey key_;

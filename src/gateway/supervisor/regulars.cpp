@@ -19,10 +19,9 @@ constexpr double kAgeOfTheFile = 20;  // seconds
 }  // namespace
 
 Regulars::Regulars(Loop& loop, Path file, admission::Sources& sources)
-    : file_(std::move(file)),
+    : file_(loop, std::move(file)),
       sources_(sources),
       saved_(fmt::format("{}\n", kVersion2)),
-      disk_(loop, 1),
       saving_(loop, 20s, [this](Instant now) { save(now); }) {
   load();
 }
@@ -39,7 +38,7 @@ std::optional<std::vector<Prefix>> Regulars::for_sites(const std::vector<Prefix>
 }
 
 void Regulars::load() {
-  std::ifstream file(file_);
+  std::ifstream file(file_.path());
   std::string line;
   if (!std::getline(file, line) || (line != kVersion1 && line != kVersion2)) return;
   saved_.clear();
@@ -59,15 +58,7 @@ void Regulars::save(Instant now) {
   std::string text = fmt::format("{}\n", kVersion2);
   for (const auto& [source, rate] : sources_.regulars(kLeastRate, now))
     text += fmt::format("{} {:.0f}\n", admission::address_of(source).to_string(), rate);
-  if (text == saved_) return;
-  disk_.run(
-      [file = file_, text = saved_ = text] {
-        write_file(file, text);
-        return true;
-      },
-      [](const Outcome<bool>& outcome) {
-        if (!outcome.value) spdlog::warn("{}", outcome.error);
-      });
+  if (text != saved_) file_.save(saved_ = text);
 }
 
 }  // namespace seawall::gateway

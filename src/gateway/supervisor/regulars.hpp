@@ -2,9 +2,8 @@
 #pragma once
 
 #include "admission/fairness/sources.hpp"
-#include "base/files.hpp"
 #include "base/loop.hpp"
-#include "base/thread_pool.hpp"
+#include "base/state_file.hpp"
 
 namespace seawall::gateway {
 
@@ -20,11 +19,10 @@ class Regulars {
   void load();
   void save(Instant now);
 
-  Path file_;
+  StateFile file_;
   admission::Sources& sources_;
   Instant next_for_sites_;
   std::string saved_;
-  ThreadPool disk_;
   Ticker saving_;
 };
 

@@ -48,9 +48,10 @@ RequestRules::RequestRules(node::Node& node, rollout::GatewayEnd& log, ipc::Shar
 }
 
 bool RequestRules::follow_log() {
-  if (records_ == log_.request_rules()) return false;
+  if (records_ == log_.request_rules() && rules_.are_stale() == log_.is_behind()) return false;
   records_ = log_.request_rules();
   const wire::RequestRules old = std::exchange(rules_, {});
+  rules_.set_are_stale(log_.is_behind());
   std::set<std::uint32_t> taken;
   for (const auto& [text, index] : old.counts_by_rule()) taken.insert(index);
   std::uint32_t unused = 0;

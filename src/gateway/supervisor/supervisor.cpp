@@ -314,7 +314,7 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
 }
 
 void Supervisor::tick(Instant now) {
-  is_dismissed_ = dismissal_.is_in_force(now);
+  is_dismissed_ = dismissal_.is_in_force(now) || handlers_.lacks_request_rules();
   if (resolver_.poll(now)) share_setup();
   has_started_ |= shards_.ready_count() == shards_.size();
   advance_drain(now);

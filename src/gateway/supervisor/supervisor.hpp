@@ -37,6 +37,7 @@ class Supervisor {
     /// As in rollout::GatewayEnd::block().
     std::function<void(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s)> on_ban;
     std::function<const rollout::Partners&()> partners;
+    std::function<bool()> lacks_request_rules = [] { return false; };
   };
 
   /// `shard_command` starts a process that runs a Shard. It adds its status and metrics to the node, and

@@ -63,8 +63,8 @@ void Routes::add(const std::string& method, const std::string& path, std::vector
     };
     try {
       handler({request, Parameters(request.query, known), *leader(), once});
-    } catch (const InputError& error) {
-      once(http::Response::error(400, error.what()));
+    } catch (...) {
+      if (open_calls_.erase(number) > 0) throw;  // for the router to answer
     }
   };
   node_.api().add(method, path, handle);
@@ -94,8 +94,7 @@ std::optional<http::Response> Routes::refuse_backup() const {
         409, "the store has lost its rules, and gives no backup until `seawall rules restore` or `resume`");
   }
   if (leader()->is_checked()) return std::nullopt;
-  return http::Response::error(503,
-                               "the store may have lost rules: too few gateways have been heard to tell");
+  return http::Response::error(503, kMayHaveLostRules);
 }
 
 http::Json summarise(const Leader& leader) {

@@ -6,6 +6,9 @@
 
 namespace seawall::rollout::api {
 
+constexpr const char* kMayHaveLostRules =
+    "the store may have lost rules: too few gateways have been heard to tell";
+
 /// Typed access to a call's query. Each throws InputError.
 class Parameters {
  public:
@@ -47,6 +50,7 @@ class Routes {
   [[nodiscard]] std::optional<http::Response> refuse_backup() const;
   [[nodiscard]] const node::Node& node() const { return node_; }
   [[nodiscard]] store::Store& store() const { return store_; }
+  [[nodiscard]] ControllerLogic& logic() const { return logic_; }
   [[nodiscard]] Leader* leader() const { return logic_.leader(); }
 
  private:

@@ -75,6 +75,14 @@ void answer(Leader& leader, const Verdict& verdict, const Reply& reply) {
 }
 
 void submit(Leader& leader, Submission submission, const Reply& reply) {
+  // The restore would remove it, and yet its retry would count as done.
+  if ((leader.is_on_hold() || !leader.is_checked()) && submission.receipt.summary() != kRestore) {
+    return reply.respond(Response::error(
+        503,
+        leader.is_on_hold()
+            ? "the store has lost its rules, and takes no change until `seawall rules restore` or `resume`"
+            : kMayHaveLostRules));
+  }
   leader.submit(std::move(submission),
                 [&leader, reply](const Verdict& verdict) { answer(leader, verdict, reply); });
 }
@@ -166,7 +174,7 @@ void restore(const Call& call) {
 }
 
 /// The call that completes a restore says nothing of the plan, which has its own backup.
-void resume(const Call& call) {
+void resume(const Routes& routes, const Call& call) {
   Leader& leader = call.leader;
   const auto is_restore_in_hold = [&](const stored::Receipt& receipt) {
     return receipt.version() > leader.state().skipped_to() && receipt.summary() == kRestore;
@@ -176,12 +184,7 @@ void resume(const Call& call) {
       says_so ||
       (leader.is_on_hold() &&
        std::ranges::any_of(leader.editor().history().receipts() | std::views::values, is_restore_in_hold));
-  completes_restore ? leader.resume() : leader.accept_loss();
-  if (leader.expects_hold()) {
-    return call.respond(Response::error(503,
-                                        "most sites have not reported, and the rules will go on hold if they "
-                                        "have others. Start or reload them, and run `seawall rules resume`"));
-  }
+  routes.logic().resume(!completes_restore);
   call.respond(Response::json(summarise(leader)));
 }
 
@@ -229,7 +232,7 @@ void add_write_routes(Routes& routes) {
   routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
              std::bind_front(undo, std::cref(routes)));
   routes.add("POST", "/v1/rules/restore", write_parameters({}), restore);
-  routes.add("POST", "/v1/rules/resume", {}, resume);
+  routes.add("POST", "/v1/rules/resume", {}, std::bind_front(resume, std::cref(routes)));
 }
 
 }  // namespace seawall::rollout::api

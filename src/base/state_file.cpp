@@ -1,0 +1,49 @@
+#include "base/state_file.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+namespace seawall {
+namespace {
+
+constexpr Duration kRestAfterFailure = 250ms;
+constexpr Duration kPatience = 2s;
+
+}  // namespace
+
+StateFile::StateFile(Loop& loop, Path path, mode_t mode)
+    : path_(std::move(path)), mode_(mode), retry_(loop, [this](Instant) { write_next(); }), disk_(loop, 1) {}
+
+void StateFile::save(std::string content, std::function<void()> on_saved) {
+  waiting_ = {std::move(content), std::move(on_saved)};
+  if (!has_failed_) write_next();
+}
+
+bool StateFile::is_stuck() const {
+  return has_failed_ || (writing_since_ && Clock::now() - *writing_since_ > kPatience);
+}
+
+void StateFile::write_next() {
+  if (writing_since_ || !waiting_) return;
+  writing_since_ = Clock::now();
+  const auto write = std::make_shared<Write>(*std::exchange(waiting_, std::nullopt));
+  disk_.run(
+      [path = path_, mode = mode_, write] {
+        write_file(path, write->content, mode);
+        return true;
+      },
+      [this, write](const Outcome<bool>& outcome) {
+        writing_since_.reset();
+        const bool had_failed = std::exchange(has_failed_, !outcome.value);
+        if (outcome.value) {
+          write->on_saved();
+          return write_next();
+        }
+        if (!had_failed) spdlog::warn("{}; trying again until it works", outcome.error);
+        if (!waiting_) waiting_ = *write;
+        retry_.set(Clock::now() + kRestAfterFailure);
+      });
+}
+
+}  // namespace seawall
