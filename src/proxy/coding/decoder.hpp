@@ -69,6 +69,8 @@ std::unique_ptr<Decoder> make_zlib_decoder(bool is_gzip);
 std::unique_ptr<Decoder> make_brotli_decoder();
 /// A coding may have a window of 128 MiB. An archive cannot be asked for again with a smaller one.
 std::unique_ptr<Decoder> make_zstd_decoder(bool takes_any_window = false);
+/// For bytes that begin with zstd's magic. Nothing if too few have come, and 0 if that magic seems chance.
+std::optional<size_t> end_of_first_zstd_block(std::string_view frame);
 std::unique_ptr<Decoder> make_xz_decoder();
 /// For LZMA without a container, after its five bytes of settings. Without a size, its end must be marked.
 std::unique_ptr<Decoder> make_lzma_decoder(std::string_view settings,

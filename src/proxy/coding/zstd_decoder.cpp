@@ -28,6 +28,17 @@ bool is_skippable(std::string_view frame) {
   return (little_endian(frame.substr(0, 4)) & ZSTD_MAGIC_SKIPPABLE_MASK) == ZSTD_MAGIC_SKIPPABLE_START;
 }
 
+/// More than the size of `input` if that is too short to tell.
+size_t header_size(std::string_view input) {
+  if (input.size() < 5) return 5;
+  if (is_skippable(input)) return kSkippableHeaderBytes + little_endian(input.substr(4, 4));
+  const auto flags = static_cast<std::uint8_t>(input[4]);
+  const size_t window_bytes = (flags & 0x20) != 0 ? 0 : 1;
+  const size_t dictionary_bytes = 1U << (flags & 3) >> 1;
+  const size_t length_bytes = flags >> 6 == 0 ? 1 - window_bytes : 1U << (flags >> 6);
+  return 5 + window_bytes + dictionary_bytes + length_bytes;
+}
+
 /// What an open frame's header has promised.
 struct Frame {
   std::optional<std::uint64_t> text_left;
@@ -123,17 +134,7 @@ class ZstdDecoder final : public Decoder {
   [[nodiscard]] bool is_complete() const override { return has_begun_ && !frame_; }
 
  private:
-  /// These two give more than the size of `input` if that is too short to tell.
-  static size_t header_size(std::string_view input) {
-    if (input.size() < 5) return 5;
-    if (is_skippable(input)) return kSkippableHeaderBytes + little_endian(input.substr(4, 4));
-    const auto flags = static_cast<std::uint8_t>(input[4]);
-    const size_t window_bytes = (flags & 0x20) != 0 ? 0 : 1;
-    const size_t dictionary_bytes = 1U << (flags & 3) >> 1;
-    const size_t length_bytes = flags >> 6 == 0 ? 1 - window_bytes : 1U << (flags >> 6);
-    return 5 + window_bytes + dictionary_bytes + length_bytes;
-  }
-
+  /// More than the size of `input` if that is too short to tell.
   [[nodiscard]] size_t block_size(std::string_view input) const {
     const std::uint64_t header = little_endian(input.substr(0, kBlockHeaderBytes));
     const bool is_last = (header & 1) != 0;
@@ -157,6 +158,17 @@ class ZstdDecoder final : public Decoder {
 };
 
 }  // namespace
+
+std::optional<size_t> end_of_first_zstd_block(std::string_view frame) {
+  const size_t start = header_size(frame) + kBlockHeaderBytes;
+  if (frame.size() < start) return std::nullopt;
+  const std::uint64_t block = little_endian(frame.substr(start - kBlockHeaderBytes, kBlockHeaderBytes));
+  const std::uint64_t type = block >> 1 & 3;
+  const bool has_reserved_value = (frame[4] & 0x18) != 0 || type == 3;
+  if (has_reserved_value || block >> 3 > ZSTD_BLOCKSIZE_MAX) return 0;
+  if (type != 1) return start + (block >> 3);
+  return block >> 3 == ZSTD_BLOCKSIZE_MAX ? start + 1 : 0;  // any token is long enough for a run of one byte
+}
 
 std::unique_ptr<Decoder> make_zstd_decoder(bool takes_any_window) {
   return std::make_unique<ZstdDecoder>(takes_any_window);

@@ -74,16 +74,28 @@ void ArchiveSearch::begin_entry(ArchiveHeader header) {
             .masker = {*hider_, *viewer_},
             .is_base64 = header.is_base64,
             .must_decode = header.must_decode,
+            .least_bytes = header.least_bytes,
             .start = dropped_ + read_,
             .clean_text = decoded_};
   entry_->masker.options = {.keeps_length = true, .has_checksum = true};
   if (!inner_) inner_ = std::make_unique<ArchiveSearch>(*hider_, *viewer_, depth_ - 1);
   if (pdf_) inner_->pdf_ = std::make_unique<PdfStrings>(*hider_, *viewer_);
+  if (entry_->is_base64 && !is_at_start_of_word()) inner_->body_start_ = UINT64_MAX;
+}
+
+bool ArchiveSearch::is_at_start_of_word() const {
+  const size_t near = std::min(read_, kLongestEscape);
+  return dropped_ + read_ == body_start_ || ends_word(last_dropped_ + input_.substr(read_ - near, near));
 }
 
 // An entry that cannot be decoded ends there: its magic may have been chance.
 bool ArchiveSearch::search_entry(bool is_last) {
   Entry& entry = *entry_;
+  if (dropped_ + input_.size() < entry.start + entry.least_bytes) {
+    is_busy_ = is_last;
+    if (!is_last) return true;
+    entry.must_decode = false;
+  }
   std::string text;
   if (!entry.has_ended && !inner_->is_busy()) {
     std::string_view unread = std::string_view(input_).substr(read_);
@@ -124,6 +136,9 @@ size_t ArchiveSearch::fallback() const {
 void ArchiveSearch::drop_used_input() {
   const size_t used = std::min({passed_, read_, fallback()});
   if (is_busy_ && used < input_.size() / 2) return;
+  const size_t kept = std::min(used, kLongestEscape);
+  last_dropped_.append(input_, used - kept, kept);
+  last_dropped_.erase(0, last_dropped_.size() - std::min(last_dropped_.size(), kLongestEscape));
   input_.erase(0, used);
   dropped_ += used;
   if (input_.capacity() > 4 * input_.size()) input_.shrink_to_fit();

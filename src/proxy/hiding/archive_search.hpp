@@ -45,6 +45,7 @@ class ArchiveSearch {
     TextMasker masker;
     bool is_base64 = false;
     bool must_decode = false;
+    size_t least_bytes = 0;
     bool has_ended = false;
     std::uint64_t start = 0;       // counted like dropped_
     std::uint64_t clean_text = 0;  // counted like decoded_
@@ -53,6 +54,7 @@ class ArchiveSearch {
 
   bool find_entry();
   void begin_entry(ArchiveHeader header);
+  [[nodiscard]] bool is_at_start_of_word() const;
   bool search_entry(bool is_last);
   /// Where the search for magics would go on if the entry broke now.
   [[nodiscard]] size_t fallback() const;
@@ -71,6 +73,7 @@ class ArchiveSearch {
   std::list<std::pair<std::uint64_t, std::uint64_t>> left_out_;  // from and to, counted like dropped_
   std::uint64_t dropped_ = 0;                                    // the bytes before input_
   std::uint64_t body_start_ = 0;                                 // counted likewise
+  std::string last_dropped_;                                     // enough for ends_word()
   std::string input_;
   size_t read_ = 0;  // these three are offsets in input_
   size_t clean_ = 0;

@@ -1,9 +1,15 @@
 #include "proxy/hiding/archive_start.hpp"
 
+#define XXH_INLINE_ALL
+#include <absl/base/internal/endian.h>
 #include <absl/strings/ascii.h>
+#include <lzma.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
+
+#include "proxy/coding/base64_letters.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -13,6 +19,7 @@ constexpr std::string_view kZstd = "\x28\xb5\x2f\xfd";
 constexpr std::string_view kXz =
     "\xfd"
     "7zXZ";
+constexpr std::string_view kLz4 = "\x04\x22\x4d\x18";
 constexpr std::string_view kBzip2 = "BZh";
 constexpr std::string_view kZipEntry = "PK\3\4";
 constexpr std::string_view kPdfStream = "stream";
@@ -26,7 +33,7 @@ constexpr std::array kMagics = {kGzip, kZstd, kXz, kBzip2, kZipEntry, kPdf, kPng
 constexpr std::array kWithinPdf = {kPdfStream, kPdfSignature};
 /// 7z, RAR and LZ4.
 constexpr auto kWithoutDecoder =
-    std::to_array<std::string_view>({"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", "\x04\x22\x4d\x18"});
+    std::to_array<std::string_view>({"7z\xbc\xaf\x27\x1c", "Rar!\x1a\x07", kLz4});
 /// How such files begin in base64.
 constexpr auto kInBase64 = std::to_array<std::string_view>(
     {"H4sI", "KLUv", kXzInBase64, "Qlpo", "UEsDB", "JVBERi", "iVBORw", "N3q8ry", "UmFyIR", "BCJNG"});
@@ -140,7 +147,44 @@ std::optional<ArchiveHeader> read_zip_entry(std::string_view bytes) {
                                                  ends_at_size ? std::optional(size) : std::nullopt)};
 }
 
+// The next three can withhold a file that names no address. Their magics are short enough for random ids to
+// spell them, so the rest of the header must be right too.
+
+std::optional<ArchiveHeader> read_start_of_zstd(std::string_view bytes) {
+  const std::optional<size_t> end = end_of_first_zstd_block(bytes);
+  if (!end) return std::nullopt;
+  return ArchiveHeader{
+      .decoder = make_zstd_decoder(/*takes_any_window=*/true), .must_decode = *end > 0, .least_bytes = *end};
+}
+
+std::optional<ArchiveHeader> read_start_of_xz(std::string_view bytes) {
+  if (bytes.size() < LZMA_STREAM_HEADER_SIZE) return std::nullopt;
+  lzma_stream_flags flags{};
+  const lzma_ret result = lzma_stream_header_decode(&flags, as_bytes(bytes).data());
+  return ArchiveHeader{.decoder = make_xz_decoder(),
+                       .must_decode = result == LZMA_OK || result == LZMA_OPTIONS_ERROR};
+}
+
+std::optional<ArchiveHeader> read_start_of_lz4(std::string_view bytes) {
+  const ByteView descriptor = as_bytes(bytes.substr(kLz4.size()));
+  if (descriptor.empty()) return std::nullopt;
+  const size_t length = 2 + (descriptor[0] & 8) + (descriptor[0] & 1) * 4;  // with a size and a dictionary
+  if (descriptor.size() < length + 1 + 4) return std::nullopt;  // its checksum, and the first block's size
+  const std::uint32_t block_bytes = absl::little_endian::Load32(&descriptor[length + 1]) & INT32_MAX;
+  const bool is_sure = (descriptor[0] & 0xc2) == 0x40 && (descriptor[1] & 0xcf) == 0x40 &&
+                       (XXH32(descriptor.data(), length, 0) >> 8 & 0xff) == descriptor[length] &&
+                       block_bytes <= 256U << 2 * (descriptor[1] >> 4);
+  return ArchiveHeader{.length = kLz4.size(), .has_checksum = true, .is_unsearchable = is_sure};
+}
+
 }  // namespace
+
+bool ends_word(std::string_view text) {
+  text.remove_prefix(text.size() - std::min(text.size(), kLongestEscape));
+  char last = ' ';
+  while (!text.empty()) last = base64::take_character(text);
+  return !absl::ascii_isalnum(last);
+}
 
 Magic first_magic(std::string_view bytes, bool is_pdf) {
   const Kind least = is_pdf ? Kind::within_pdf : Kind::magic;
@@ -160,8 +204,10 @@ std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_vie
   if (kind == Kind::zlib) return read_zlib(bytes);
   if (magic == kGzip) return ArchiveHeader{0, Decoder::of("gzip")};
   if (magic == kZstd)
-    return ArchiveHeader{.decoder = make_zstd_decoder(/*takes_any_window=*/true), .must_decode = is_start};
-  if (magic == kXz) return ArchiveHeader{.decoder = make_xz_decoder(), .must_decode = is_start};
+    return is_start ? read_start_of_zstd(bytes)
+                    : ArchiveHeader{0, make_zstd_decoder(/*takes_any_window=*/true)};
+  if (magic == kXz) return is_start ? read_start_of_xz(bytes) : ArchiveHeader{0, make_xz_decoder()};
+  if (magic == kLz4 && is_start) return read_start_of_lz4(bytes);
   if (magic == kBzip2) {
     constexpr std::string_view kFirstBlock = "1AY&SY";  // behind a digit
     const std::string_view rest = bytes.substr(std::min(magic.size() + 1, bytes.size()));

@@ -23,8 +23,14 @@ struct ArchiveHeader {
   bool has_checksum = false;         ///< What follows allows no edit, though it is not compressed.
   bool is_unsearchable = false;
   bool must_decode = false;  ///< Its magic is no chance, so a client may read what breaks this decoder.
+  size_t least_bytes = 0;    ///< But a shorter file has that magic by chance after all.
   bool is_base64 = false;
 };
+
+/// The longest escape, as in \u0022.
+constexpr size_t kLongestEscape = 6;
+/// Whether base64 that follows this text begins a word. Within one, a magic is most likely chance.
+bool ends_word(std::string_view text);
 
 /// Of the bytes that begin with this magic. Nothing if too few have come. `is_start` if they begin their
 /// file.

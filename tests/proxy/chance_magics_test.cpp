@@ -1,0 +1,77 @@
+#include <absl/strings/escaping.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "proxy/coding/base64_letters.hpp"
+#include "proxy/hiding/body_masker.hpp"
+
+namespace seawall::proxy {
+namespace {
+
+class ChanceMagics : public testing::Test {
+ protected:
+  bool passes(std::string_view body, size_t part_bytes = SIZE_MAX) {
+    using Step = BodyMasker::Step;
+    BodyMasker masker(hider, viewer, head);
+    Step step = Step::needs_input;
+    for (std::string_view rest = body; step == Step::needs_input || step == Step::went_on;
+         step = masker.step()) {
+      if (step == Step::went_on) continue;
+      const std::string_view part = rest.substr(0, part_bytes);
+      rest.remove_prefix(part.size());
+      masker.add(std::string(part), rest.empty());
+    }
+    return step == Step::done && masker.output() == body;
+  }
+
+  std::string draw(std::string_view alphabet, size_t length) {
+    std::string word;
+    while (word.size() < length) word += alphabet[random() % alphabet.size()];
+    return word;
+  }
+
+  std::mt19937_64 random{1};
+  const std::string base62{base64::kAlphanumerics};
+  const std::array<std::string, 5> alphabets = {"0123456789ABCDEFGHJKMNPQRSTVWXYZ", "0123456789abcdef",
+                                                base62, base62 + "+/", base62 + "-_"};
+  Hider hider{{.known = {*IpAddress::parse("10.0.0.40")}}};
+  Head request{.method = "POST", .fields = {{"Host", "a"}}};
+  Head head{.status = 200, .fields = {{"Content-Type", "application/json"}}};
+  Viewer viewer{true, request, ""};
+};
+
+TEST_F(ChanceMagics, RandomIdsPass) {
+  for (int page = 0; page < 1000; ++page) {
+    std::string body;
+    for (int id = 0; id < 100; ++id) body += '"' + draw(alphabets.at(id % 5), 16 + random() % 50) + "\",";
+    ASSERT_TRUE(passes(body)) << body;
+  }
+}
+
+TEST_F(ChanceMagics, IdsThatSpellAShortMagicPass) {
+  for (const char* magic : {"BCJNG", "KLUv_", "KLUv/", "Td6WFo", "H4sI", "Qlpo", "eJw", "JVBERi", "iVBORw"}) {
+    for (int id = 0; id < 2000; ++id) {
+      const std::string& alphabet = alphabets.at(id % 5);
+      std::string body = '"' + draw(alphabet, id % 2 == 0 ? 0 : 1 + random() % 9) + magic;
+      body += draw(alphabet, random() % 30) + '"';
+      ASSERT_TRUE(passes(body, 1 + random() % 50)) << body;
+    }
+  }
+}
+
+TEST_F(ChanceMagics, AFileThatCannotBeSearchedCountsOnlyWhereAWordBegins) {
+  // LZ4, LZ4 with its size, 7z, RAR, and zstd with a dictionary.
+  for (const char* hex : {"04224d186440a7010000806100000000", "04224d186c4001000000000000004901000080610000",
+                          "377abcaf271c0004", "526172211a070100", "28b52ffd01580709000061"}) {
+    const std::string word = absl::Base64Escape(absl::HexStringToBytes(hex));
+    for (const size_t part_bytes : {1, 3, 100}) {
+      for (const char* before : {"", "\"", "base64,", "base64%2C", "line\\n", "\\u0022"})
+        EXPECT_FALSE(passes(before + word, part_bytes)) << before << word;
+      EXPECT_TRUE(passes("\"01J9ZK3M7Q" + word, part_bytes)) << word;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace seawall::proxy
