@@ -13,6 +13,7 @@
 
 #include "base/address.hpp"
 #include "base/error.hpp"
+#include "proxy/tls/authorities.hpp"
 #include "proxy/tls/certificates.hpp"
 #include "proxy/tls/client_names.hpp"
 #include "proxy/tls/handshake.hpp"
@@ -49,50 +50,15 @@ std::string written_by(const auto& write) {
   return {text, text + size};
 }
 
-/// A list counts for good, however old, and an authority needs none. OpenSSL's own check would instead shut
-/// everyone out when a list is late or missing.
-int check_revocation(int is_good, X509_STORE_CTX* verification) {
-  X509* certificate = X509_STORE_CTX_get_current_cert(verification);
-  if (is_good == 0) return 0;
-  STACK_OF(X509_CRL)* lists = X509_STORE_CTX_get1_crls(verification, X509_get_issuer_name(certificate));
-  for (int i = 0; i < sk_X509_CRL_num(lists); ++i) {
-    if (X509_CRL_get0_by_cert(sk_X509_CRL_value(lists, i), nullptr, certificate) == 1) is_good = 0;
-  }
-  sk_X509_CRL_pop_free(lists, X509_CRL_free);
-  if (is_good == 0) X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_REVOKED);
-  return is_good;
-}
-
-void trust_authorities(SSL_CTX* context, std::string_view ca) {
-  X509_STORE* store = SSL_CTX_get_cert_store(context);
-  size_t name_bytes = 0;
-  const std::vector<Certificate> authorities = read_certificates(ca, "the CA file");
-  for (const Certificate& authority : authorities) {
-    // Only for an authority without its root, since chains then end at the first one that is in the file.
-    const auto is_issuer = [&](const Certificate& other) {
-      return X509_NAME_cmp(X509_get_subject_name(other.get()), X509_get_issuer_name(authority.get())) == 0;
-    };
-    if (std::ranges::none_of(authorities, is_issuer)) X509_STORE_set_flags(store, X509_V_FLAG_PARTIAL_CHAIN);
-    X509_STORE_add_cert(store, authority.get());
-    SSL_CTX_add_client_CA(context, authority.get());
-    name_bytes += 2 + i2d_X509_NAME(X509_get_subject_name(authority.get()), nullptr);
-  }
-  // The names only help a client to choose its certificate. A handshake holds 64 KiB of them, and some
-  // clients take less. With none, a client sends the one that it has.
-  constexpr size_t kMostNameBytes = 16'000;
-  if (name_bytes > kMostNameBytes) SSL_CTX_set_client_CA_list(context, sk_X509_NAME_new_null());
-  for (const RevocationList& list : read_revocation_lists(ca, "the CA file"))
-    X509_STORE_add_crl(store, list.get());
-  X509_STORE_set_verify_cb(store, check_revocation);
-}
-
 /// A ticket holds the client's certificate but not its issuers, which are needed to verify it again.
 int verify_and_keep_issuers(X509_STORE_CTX* verification, void*) {
-  if (X509_verify_cert(verification) != 1) return 0;
+  if (verify_with_authorities(verification) != 1) return 0;
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(verification);
   const std::string issuers = written_by([&](BIO* out) {
-    for (int i = 1; i < X509_STORE_CTX_get_num_untrusted(verification); ++i)
-      PEM_write_bio_X509(out, sk_X509_value(chain, i));
+    for (int i = 1; i < X509_STORE_CTX_get_num_untrusted(verification); ++i) {
+      if (X509* issuer = sk_X509_value(chain, i); !is_intermediate(verification, issuer))
+        PEM_write_bio_X509(out, issuer);
+    }
   });
   auto* session =
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(verification, SSL_get_ex_data_X509_STORE_CTX_idx()));
@@ -128,7 +94,7 @@ std::optional<Instant> verify_client(SSL_CTX* context, X509* certificate, std::s
   const bool is_good =
       certificate != nullptr &&
       X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context), certificate, untrusted) == 1 &&
-      X509_verify_cert(verification.get()) == 1;
+      verify_with_authorities(verification.get()) == 1;
   sk_X509_free(untrusted);
   ERR_clear_error();
   return is_good ? std::optional(expiry_of(X509_STORE_CTX_get0_chain(verification.get()))) : std::nullopt;
@@ -259,6 +225,7 @@ TlsContext TlsContext::for_application(const std::string& name, std::string_view
     trust_authorities(context, ca);
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
+  if (!ca.empty()) SSL_CTX_set_cert_verify_callback(context, verify_with_authorities, nullptr);
   made.application_name_ = name;
   return made;
 }
