@@ -6,11 +6,17 @@
 namespace seawall::proxy {
 
 VirtualHosts::Slot* VirtualHosts::find(std::string_view authority) const {
-  std::string name = config::host_in(authority);
-  auto found = services_.find(name);
-  if (const size_t dot = name.find('.'); found == services_.end() && dot != name.npos && dot > 0)
-    found = services_.find(name.replace(0, dot, "*"));
-  if (found == services_.end()) found = services_.find("");
+  const std::string name = config::host_in(authority);
+  if (const auto found = services_.find(name); found != services_.end()) return &found->second;
+  // A wildcard covers one label, as in a certificate. But an application's may cover any number, so the
+  // default service must not lead there, past the other's client_ca and rules.
+  constexpr size_t kLongestName = 255;
+  for (size_t dot = name.find('.', name.size() - std::min(name.size(), kLongestName)); dot != name.npos;
+       dot = name.find('.', dot + 1)) {
+    const auto found = services_.find("*" + name.substr(dot));
+    if (found != services_.end()) return dot > 0 && dot == name.find('.') ? &found->second : nullptr;
+  }
+  const auto found = services_.find("");
   return found == services_.end() ? nullptr : &found->second;
 }
 
