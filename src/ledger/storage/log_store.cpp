@@ -75,10 +75,6 @@ struct LogStore::Open {
   std::string blob;  ///< What the last read returned.
 };
 
-std::uint64_t LogStore::reserve_bytes(std::uint64_t capacity) {
-  return std::min<std::uint64_t>(capacity / 16, 1 << 30);
-}
-
 LogStore::LogStore(std::shared_ptr<Disk> disk, Options options)
     : disk_(std::move(disk)), options_(std::move(options)) {}
 LogStore::LogStore(const Path& directory) : LogStore(disk_at(directory), {}) {}

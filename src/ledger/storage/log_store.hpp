@@ -28,7 +28,9 @@ class LogStore final : public Store {
   };
 
   /// The space that it leaves free for its own work. Below twice this it drops blobs.
-  static std::uint64_t reserve_bytes(std::uint64_t capacity);
+  static std::uint64_t reserve_bytes(std::uint64_t capacity) {
+    return std::min<std::uint64_t>(capacity / 16, 1 << 30);
+  }
 
   LogStore(std::shared_ptr<Disk> disk, Options options);
   explicit LogStore(const Path& directory);

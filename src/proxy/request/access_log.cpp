@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <atomic>
 #include <boost/asio/post.hpp>
@@ -11,17 +13,29 @@
 
 #include "base/error.hpp"
 #include "base/unique_fd.hpp"
+#include "ledger/storage/log_store.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr size_t kMostWaitingBytes = size_t{32} << 20;
-/// Enough for any valid key or host.
+/// Enough for any valid key or host, and to tell paths apart.
 constexpr size_t kMostTextBytes = 261;
 
 UniqueFd open_log(const Path& path) {
   return UniqueFd(check_errno(::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0640),
                               "open the access log " + path.string()));
+}
+
+/// Any client can make the log grow, and the ledger may share its disk. So it leaves as much free as it has
+/// taken, beyond the room in which the ledger begins to delete responses.
+bool has_room(const UniqueFd& file) {
+  struct stat status{};
+  struct statvfs disk{};
+  if (fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode) || fstatvfs(file.get(), &disk) != 0)
+    return true;
+  const std::uint64_t reserve = 2 * ledger::storage::LogStore::reserve_bytes(disk.f_blocks * disk.f_frsize);
+  return disk.f_bavail * disk.f_frsize > reserve + status.st_size;
 }
 
 std::string to_ascii(const nlohmann::ordered_json& value) {
@@ -31,7 +45,8 @@ std::string to_ascii(const nlohmann::ordered_json& value) {
 }  // namespace
 
 struct AccessLog::Writer {
-  UniqueFd file;  // the thread's
+  UniqueFd file;  // the thread's, like the next
+  bool is_full = false;
   std::atomic<size_t> waiting_bytes = 0;
   boost::asio::thread_pool thread{1};
 };
@@ -74,8 +89,8 @@ void AccessLog::add(const Entry& entry) {
        fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::chrono::system_clock::to_time_t(now)), millisecond)},
       {"service", entry.service},
       {"client", entry.client.to_string()},
-      {"method", entry.method},
-      {"path", entry.target.substr(0, entry.target.find_first_of("?;#"))},
+      {"method", entry.method.substr(0, kMostTextBytes)},
+      {"path", entry.target.substr(0, std::min(entry.target.find_first_of("?;#"), kMostTextBytes))},
       {"status", entry.status},
       {"outcome", entry.outcome},
       {"sent_bytes", entry.sent_bytes},
@@ -112,7 +127,10 @@ void AccessLog::flush() {
   is_losing_ &= writer_->waiting_bytes > 0;
   writer_->waiting_bytes += lines.size();
   boost::asio::post(writer_->thread, [&writer = *writer_, lines = std::move(lines)] {
-    std::ignore = write(writer.file.get(), lines.data(), lines.size());
+    const bool was_full = std::exchange(writer.is_full, !has_room(writer.file));
+    if (!writer.is_full) std::ignore = write(writer.file.get(), lines.data(), lines.size());
+    if (writer.is_full && !was_full)
+      spdlog::warn("the access log is losing lines: its disk is short of room, so rotate or shorten it");
     writer.waiting_bytes -= lines.size();
   });
 }
