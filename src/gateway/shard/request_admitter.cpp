@@ -396,6 +396,20 @@ std::unique_ptr<proxy::Ticket> RequestAdmitter::claim_early(std::string_view ser
   return early;
 }
 
+// It was of no more use to its client than one that a rule has dropped, and counts like that.
+Verdict RequestAdmitter::judge_own(const proxy::Query& query) {
+  const Instant now = Clock::now();
+  admission::Request request = describe(query, now);
+  Verdict verdict;
+  if (const auto refusal = judge(query, request.exempt, now))
+    verdict = {.kind = Verdict::Kind::refuse, .refusal = *refusal, .from_bot = refusal == Refusal::blocked};
+  if (!request.is_weighed()) return verdict;
+  const RequestTraits traits(trait_key_, query);
+  request.traits = traits.digests();
+  verdict.move_on = admission_.shard().count_blocked(request, now, traits);
+  return verdict;
+}
+
 admission::Request RequestAdmitter::describe(const proxy::Query& query, Instant now) const {
   using Kind = admission::Request::Kind;
   const bool is_guest = query.passage != nullptr;

@@ -33,6 +33,7 @@ class RequestAdmitter final : public proxy::Admitter {
   std::unique_ptr<proxy::Ticket> new_ticket() override;
   /// It holds the key for a second at most.
   std::unique_ptr<proxy::Ticket> claim_early(std::string_view service, proxy::Keyed keyed) override;
+  proxy::Verdict judge_own(const proxy::Query& query) override;
   [[nodiscard]] std::string account_of(std::string_view credential) const override;
   [[nodiscard]] std::string_view name_of_site(std::uint32_t site) const override;
   /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.

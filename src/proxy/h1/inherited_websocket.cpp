@@ -57,7 +57,8 @@ Task<Ending> Connection::resume_websocket(const parked::Connection& state, Uniqu
   };
   const Viewer viewer{client_.uses_tls(), handshake.head(), {}, {}};
   DecoderMemory window(context_, client_address_);
-  WebSocket websocket(context_, fiber_, client_, reply, application, address, service->hider, viewer, window);
+  WebSocket websocket(context_, fiber_, client_, reply, application, address, service->hider, viewer, window,
+                      request.pace());
   co_return co_await websocket.carry();
 }
 

@@ -77,19 +77,23 @@ bool asks_for_websocket(const Head& request) {
   return request.find("Upgrade") != nullptr;
 }
 
-std::optional<Answer> count_hop(Head& request) {
-  if (request.method != "OPTIONS" && request.method != "TRACE") return std::nullopt;
+bool count_hop(Head& request) {
+  if (request.method != "OPTIONS" && request.method != "TRACE") return true;
   const auto field =
       std::ranges::find_if(request.fields, [](const Field& one) { return one.is("Max-Forwards"); });
-  if (field == request.fields.end()) return std::nullopt;
+  if (field == request.fields.end()) return true;
   const std::string_view digits = field->value;
   std::uint64_t left = 0;
   const auto [end, error] = std::from_chars(digits.begin(), digits.end(), left);
-  if (error != std::errc() || end != digits.end()) return std::nullopt;
+  if (error != std::errc() || end != digits.end()) return true;
   if (left > 0) {
     field->value = std::to_string(left - 1);
-    return std::nullopt;
+    return true;
   }
+  return false;
+}
+
+Answer answer_at_last_hop(const Head& request) {
   Answer answer = make_answer(request.method == "OPTIONS" ? 200 : 405, "text/plain", "");
   answer.head.set("Allow", "OPTIONS");
   answer.head.set("Seawall-Status", "last_hop");

@@ -15,7 +15,8 @@ void begin_next_hop(Head& request);
 /// After begin_next_hop().
 bool asks_for_websocket(const Head& request);
 
-/// Counts Max-Forwards down. Returns the gateway's own answer if the request may go no further.
-std::optional<Answer> count_hop(Head& request);
+/// Counts Max-Forwards down. False if the request may go no further.
+bool count_hop(Head& request);
+Answer answer_at_last_hop(const Head& request);
 
 }  // namespace seawall::proxy

@@ -1,5 +1,6 @@
 #include "proxy/http/message.hpp"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/str_cat.h>
 
 #include <algorithm>
@@ -52,14 +53,21 @@ void Head::set(std::string_view name, std::string_view value) {
   fields.push_back(std::move(field));
 }
 
-void Head::remove_hop_by_hop() {
-  static constexpr std::array<std::string_view, 7> kHopByHop = {
+bool is_hop_by_hop(const Field& field) {
+  static constexpr std::array<std::string_view, 7> kNames = {
       "Connection", "Keep-Alive", "Proxy-Connection", "TE", "Transfer-Encoding", "Upgrade", "Expect"};
-  const std::vector<std::string_view> listed = items("Connection");
-  const std::vector<std::string> named(listed.begin(), listed.end());
+  return std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
+}
+
+// Connection may list thousands of names, so no field is compared with each.
+void Head::remove_hop_by_hop() {
+  absl::flat_hash_set<std::string> named;
+  for (const std::string_view name : items("Connection")) {
+    if (!same_ignoring_case(name, "keep-alive"))
+      named.insert(absl::AsciiStrToLower({name.data(), name.size()}));
+  }
   std::erase_if(fields, [&](const Field& field) {
-    const auto names_it = [&](std::string_view name) { return field.is(name); };
-    return std::ranges::any_of(kHopByHop, names_it) || std::ranges::any_of(named, names_it);
+    return is_hop_by_hop(field) || (!named.empty() && named.contains(absl::AsciiStrToLower(field.name)));
   });
 }
 

@@ -19,6 +19,9 @@ struct Field {
   [[nodiscard]] bool is(std::string_view other_name) const { return same_ignoring_case(name, other_name); }
 };
 
+/// Whether it concerns one hop only, whatever Connection says.
+bool is_hop_by_hop(const Field& field);
+
 struct Head {
   std::string method;  ///< Of a request, as is the target.
   std::string target;

@@ -26,6 +26,7 @@ class KeyPolicy {
   [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest) const;
   /// The first field that holds a credential, or else the certificate's subject. Empty without either.
   [[nodiscard]] std::string_view credential_of(const Head& request, const Sender& sender) const;
+  [[nodiscard]] std::span<const std::string> credential_fields() const { return credential_fields_; }
   /// Whether the application says by this answer that it did not carry the request out.
   [[nodiscard]] bool declines(const Head& answer) const;
 

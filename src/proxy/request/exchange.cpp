@@ -7,6 +7,7 @@
 #include "proxy/http/grpc.hpp"
 #include "proxy/keys/redirect.hpp"
 #include "proxy/keys/stored_answer.hpp"
+#include "proxy/request/head_work.hpp"
 #include "proxy/worker/detour.hpp"
 #include "proxy/worker/replay.hpp"
 
@@ -108,14 +109,8 @@ void Exchange::note_result(Outcome outcome, const std::optional<Trouble>& troubl
 Task<Next> Exchange::serve() {
   ticket_ = request_.take_early_ticket();
   if (const auto trouble = co_await read_request()) co_return co_await refuse(*trouble);
-  if (has_bad_key_) co_return co_await refuse({Refusal::bad_key});
+  if (has_bad_key_ || is_last_hop_) co_return co_await answer_alone();
   is_counted_ = !is_guest();
-  if (auto answer = is_guest() ? std::nullopt : count_hop(request_.head())) {
-    outcome_ = "last_hop";
-    result_ = Outcome::of(*answer);
-    pass_turn();
-    co_return co_await reply_.send_whole(std::move(*answer));
-  }
   if (history_.turn != nullptr && !is_guest()) {
     co_await await_turn();
     if (request_.is_abandoned()) co_return Ending::broken;
@@ -155,11 +150,14 @@ Task<Next> Exchange::obey_verdict() {
 
 Task<std::optional<Trouble>> Exchange::read_request() {
   if (const auto trouble = co_await request_.read_head()) co_return trouble;
+  while (request_.pace().must_wait() && !request_.is_abandoned()) co_await fiber_.wait(Fiber::kNever);
   if (newest_service_->virtual_hosts != nullptr && !sender_.uses_tls && !is_guest()) {
     VirtualHosts::Slot* named = newest_service_->virtual_hosts->find(authority_of(request_.head()));
     if (named != nullptr && !(*named)->tls) newest_service_ = *named;
   }
   service_ = newest_service_;
+  HeadWork work(request_);
+  std::vector<Field> sent = request_.head().fields;
   has_bad_key_ = service_->keys.has_bad_key(request_.head());
   if (is_guest()) {
     request_.head().remove("Transfer-Encoding");
@@ -176,6 +174,9 @@ Task<std::optional<Trouble>> Exchange::read_request() {
   // where a server that knew the deadline would store DEADLINE_EXCEEDED while its handler ran on.
   const bool is_keyed_call = is_call_ && service_->keys.has_key(request_.head());
   if (is_keyed_call) request_.head().remove("grpc-timeout");
+  is_last_hop_ = !is_guest() && !count_hop(request_.head());
+  sent_fields_ = SentFields(std::move(sent), request_.head());
+  work.end();
   co_return co_await request_.read_start_of_body(is_call_ && !is_keyed_call);
 }
 
@@ -210,28 +211,53 @@ Task<std::optional<Trouble>> Exchange::await_acknowledgement() {
   co_return std::nullopt;
 }
 
+Query Exchange::describe(Duration waited, bool found_no_application) {
+  return {.service = service_->name,
+          .client = sender_.address,
+          .route = request_.route(),
+          .is_first = history_.is_first,
+          .certified = sender_.certificate.has_value(),
+          .eager = history_.eager,
+          .follows_refusal = history_.follows_shortage,
+          .peak_streams = history_.peak_streams,
+          .long_body = request_.is_long(),
+          .may_last = request_.head().method == "GET",
+          .found_no_application = found_no_application,
+          .refused_by = refused_by_,
+          .waited = waited,
+          .held = std::exchange(request_.held_for, {}),
+          .backlog = history_.backlog,
+          .behind_since = context_.poller.behind_since(),
+          .passage = history_.passage,
+          .head = &request_.head(),
+          .body_bytes = request_.start_of_body().size(),
+          .credential = service_->keys.credential_of(request_.head(), sender_),
+          .fingerprint = request_.connection().fingerprint(),
+          .sent = &sent_fields_,
+          .subject = sender_.certificate ? std::string_view(sender_.certificate->subject) : "",
+          .credential_fields = service_->keys.credential_fields()};
+}
+
+Task<Next> Exchange::answer_alone() {
+  HeadWork work(request_);
+  const Verdict verdict = context_.admitter.judge_own(describe({}, false));
+  work.end();
+  if (verdict.move_on) reply_.move_on();
+  from_bot_ = verdict.from_bot;
+  const bool is_refused = verdict.kind == Verdict::Kind::refuse;
+  is_counted_ = is_refused || !has_bad_key_;
+  if (is_refused || has_bad_key_) return refuse({is_refused ? verdict.refusal : Refusal::bad_key});
+  outcome_ = "last_hop";
+  request_.pace().charge_own_answer();
+  pass_turn();
+  Answer answer = answer_at_last_hop(request_.head());
+  result_ = Outcome::of(answer);
+  return reply_.send_whole(std::move(answer));
+}
+
 void Exchange::ask(Duration waited, bool found_no_application) {
-  Query query{.service = service_->name,
-              .client = sender_.address,
-              .route = request_.route(),
-              .is_first = history_.is_first,
-              .certified = sender_.certificate.has_value(),
-              .eager = history_.eager,
-              .follows_refusal = history_.follows_shortage,
-              .peak_streams = history_.peak_streams,
-              .long_body = request_.is_long(),
-              .may_last = request_.head().method == "GET",
-              .found_no_application = found_no_application,
-              .refused_by = refused_by_,
-              .waited = waited,
-              .held = std::exchange(request_.held_for, {}),
-              .backlog = history_.backlog,
-              .behind_since = context_.poller.behind_since(),
-              .passage = history_.passage,
-              .head = &request_.head(),
-              .body_bytes = request_.start_of_body().size(),
-              .credential = service_->keys.credential_of(request_.head(), sender_),
-              .fingerprint = request_.connection().fingerprint()};
+  const HeadWork work(request_);
+  Query query = describe(waited, found_no_application);
   keyed_ = service_->keys.has_key(request_.head());
   if (keyed_) {
     query.keyed = service_->keys.describe(request_.head(), sender_, request_.start_digest());
@@ -412,6 +438,7 @@ Task<Next> Exchange::refuse(Trouble trouble) {
   if (!trouble.refusal) co_return trouble.ending;
   if (is_in_doubt_) trouble.refusal = Refusal::outcome_unknown;
   refusal_ = trouble.refusal;
+  if (!is_for_room(*refusal_)) request_.pace().charge_own_answer();
   outcome_ = to_string(*trouble.refusal);
   if (history_.turn != nullptr) history_.turn->on_refused(*refusal_, waited_in_vain_.has_value());
   if (!is_guest()) ++context_.counters.refusals(*trouble.refusal);

@@ -50,6 +50,9 @@ class Exchange final : Relay::Policy {
   Task<> await_turn();
   void pass_turn();
   Task<std::optional<Trouble>> await_acknowledgement();
+  Query describe(Duration waited, bool found_no_application);
+  /// For a bad key, or the last hop.
+  Task<Next> answer_alone();
   void ask(Duration waited = {}, bool found_no_application = false);
   Task<Next> obey_verdict();
   Task<Next> answer_repeat(const std::string& stored_bytes);
@@ -85,7 +88,9 @@ class Exchange final : Relay::Policy {
   Instant asked_;
   bool held_back_ = false;
   std::optional<std::uint64_t> refused_by_;  // the host of its first detour
+  SentFields sent_fields_;
   bool has_bad_key_ = false;
+  bool is_last_hop_ = false;
   bool is_call_ = false;  // of gRPC
   int refused_streams_ = 0;
   bool is_in_doubt_ = false;   // a silent host may yet run it, so no refusal can say that it will not run

@@ -10,7 +10,10 @@ constexpr Duration kWaitForEnd = 20ms;
 
 std::optional<Trouble> IncomingRequest::take_input() {
   const size_t hashed = tail().size();
+  const Instant began = Clock::now();
   const std::optional<Trouble> trouble = decode();
+  pace_.earn(tail().size() - hashed);
+  pace_.charge(Clock::now() - began);
   if (is_long()) tail_hasher_->add(std::string_view(tail()).substr(hashed));
   if (is_whole()) std::erase_if(trailers(), describes_client);
   if (is_whole() && !trailers().empty()) {
@@ -33,6 +36,7 @@ std::optional<Trouble> IncomingRequest::after_read(Io result, size_t bytes) {
 Task<std::optional<Trouble>> IncomingRequest::read_more(Instant give_up) {
   const Instant deadline = std::min(arrival_.deadline(), give_up);
   if (stream().must_give_way()) co_await fiber_.wait(Fiber::kNever);
+  while (pace_.must_wait() && !is_abandoned()) co_await fiber_.wait(Fiber::kNever);
   size_t bytes = 0;
   Io result = try_read(bytes);
   while (result == Io::blocked && co_await fiber_.wait(deadline)) result = try_read(bytes);
@@ -64,7 +68,7 @@ Task<std::optional<Trouble>> IncomingRequest::read_start_of_body(bool may_be_str
 
 std::optional<Trouble> IncomingRequest::read_tail(bool& blocked) {
   size_t bytes = 0;
-  const Io result = try_read(bytes);
+  const Io result = pace_.must_wait() ? Io::blocked : try_read(bytes);
   blocked = result == Io::blocked;
   return blocked ? std::nullopt : after_read(result, bytes);
 }

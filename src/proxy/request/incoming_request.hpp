@@ -42,6 +42,7 @@ class IncomingRequest {
 
   [[nodiscard]] Instant began() const { return began_; }
   [[nodiscard]] const IpAddress& address() const { return address_; }
+  Pace& pace() { return pace_; }
   /// What carries its body and its answer.
   virtual Stream& stream() = 0;
   /// The connection that it comes on, which HTTP/2 divides into many streams.
@@ -85,7 +86,11 @@ class IncomingRequest {
 
  protected:
   IncomingRequest(Context& context, Fiber& fiber, const IpAddress& address)
-      : context_(context), fiber_(fiber), address_(address), held_(context, address) {}
+      : context_(context),
+        fiber_(fiber),
+        address_(address),
+        held_(context, address),
+        pace_(context.pacer, fiber, source_of(address)) {}
   ~IncomingRequest() = default;
 
   /// Tells a client that waits for it to send the body. False if it is gone.
@@ -109,6 +114,7 @@ class IncomingRequest {
   Instant began_ = Clock::now();
   Arrival arrival_{began_};
   HeldBytes held_;
+  Pace pace_;
   std::uint64_t route_ = 0;
   std::string start_of_body_;
   std::optional<TailHasher> tail_hasher_;

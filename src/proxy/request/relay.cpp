@@ -211,12 +211,8 @@ Task<Relay::Flow> Relay::advance(Instant until) {
     keeps_copy_ = policy_->on_head(*late, false);
     if (policy_->withholds(*late)) co_return Flow::cut;
   }
-  const Instant began = Clock::now();
-  step_ = body_->step();
-  const Duration worked = Clock::now() - began;
+  step_ = co_await search_.step(*body_, keeps_copy_);
   if (!co_await window_.follow(fiber_, *body_)) step_ = BodyMasker::Step::failed;
-  if (step_ == BodyMasker::Step::went_on && request_.stream().must_give_way(worked))
-    co_await fiber_.wait(Fiber::kNever);
   if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed &&
       !(body_->keeps_places() && range_.can_stop_after(body_->output().size())))
     co_return Flow::goes_on;
@@ -304,7 +300,7 @@ Task<std::optional<Trouble>> Relay::relay_websocket() {
   report({});
   Stream& client = reply_.begin_tunnel(head_);
   WebSocket websocket(context_, fiber_, client, reply_, lease_.stream(), lease_.application(), service_.hider,
-                      viewer_, window_);
+                      viewer_, window_, request_.pace());
   reply_.end_with(co_await websocket.carry());
   co_return std::nullopt;
 }

@@ -5,6 +5,7 @@
 #include "proxy/hiding/body_masker.hpp"
 #include "proxy/hiding/range.hpp"
 #include "proxy/http/request.hpp"
+#include "proxy/request/paced_search.hpp"
 #include "proxy/request/reply.hpp"
 #include "proxy/upstream/call.hpp"
 #include "proxy/worker/decoder_memory.hpp"
@@ -103,6 +104,7 @@ class Relay {
   Call call_;
   HeldBytes held_;
   DecoderMemory window_;
+  PacedSearch search_{fiber_, request_};
   bool has_given_back_ = false;  // the lease's connection
 
   Policy* policy_ = nullptr;  // until it has heard of the answer's end

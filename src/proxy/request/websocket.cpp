@@ -13,7 +13,7 @@ constexpr Duration kBriefMessage = 500ms;
 
 WebSocket::WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& reply, Stream& application,
                      const Endpoint& application_address, const Hider& hider, const Viewer& viewer,
-                     DecoderMemory& window)
+                     DecoderMemory& window, Pace& pace)
     : context_(context),
       fiber_(fiber),
       client_(client),
@@ -23,6 +23,7 @@ WebSocket::WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& repl
       hider_(hider),
       viewer_(viewer),
       window_(window),
+      pace_(pace),
       masker_(hider, viewer),
       is_searched_(hider.is_on()) {
   reply_.websocket = this;
@@ -61,6 +62,11 @@ Task<Ending> WebSocket::carry() {
   reply_.while_blocked = [&] { return upstream.run() > 0; };
   const std::vector<Field> no_trailers;
   while (true) {
+    while (pace_.must_wait()) {
+      upstream.run();
+      if (upstream.state() == Pump::State::sender_failed) co_return Ending::broken;
+      co_await fiber_.wait(Fiber::kNever);
+    }
     // Hiding has been turned on, and these frames may be compressed.
     if (!is_searched_ && hider_.is_on()) co_return Ending::answer_cut;
     std::string_view unread = application_.input.view();
@@ -68,7 +74,10 @@ Task<Ending> WebSocket::carry() {
     const Instant began = Clock::now();
     const bool is_clean = masker_.mask(unread, frames);
     const Duration worked = Clock::now() - began;
-    application_.input.consume(application_.input.view().size() - unread.size());
+    const size_t taken = application_.input.view().size() - unread.size();
+    application_.input.consume(taken);
+    pace_.earn(taken);
+    pace_.charge(worked);
     if (const Next broken = co_await reply_.send_part(frames, false, kClientPatience, no_trailers))
       co_return *broken;
     const size_t archive_bytes = masker_.archives().decoder_bytes() + masker_.archives().held_bytes();
@@ -79,7 +88,7 @@ Task<Ending> WebSocket::carry() {
     }
     if (masker_.is_busy()) {
       upstream.run();
-      if (application_.must_give_way(worked)) co_await fiber_.wait(Fiber::kNever);
+      if (!pace_.is_in_slice() && application_.must_give_way(worked)) co_await fiber_.wait(Fiber::kNever);
       continue;
     }
 

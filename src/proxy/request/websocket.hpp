@@ -13,7 +13,7 @@ class WebSocket {
   /// `client` is what the reply gave when it began its tunnel. All the arguments must outlive this.
   WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& reply, Stream& application,
             const Endpoint& application_address, const Hider& hider, const Viewer& viewer,
-            DecoderMemory& window);
+            DecoderMemory& window, Pace& pace);
   WebSocket(const WebSocket&) = delete;
   WebSocket& operator=(const WebSocket&) = delete;
   ~WebSocket();
@@ -39,6 +39,7 @@ class WebSocket {
   const Hider& hider_;
   const Viewer& viewer_;
   DecoderMemory& window_;
+  Pace& pace_;
   FrameMasker masker_;
   bool is_searched_;
   bool awaits_input_ = false;

@@ -18,6 +18,7 @@
 #include "proxy/upstream/pool.hpp"
 #include "proxy/worker/abandoned.hpp"
 #include "proxy/worker/held_bytes.hpp"
+#include "proxy/worker/pace.hpp"
 #include "proxy/worker/socket_memory.hpp"
 #include "proxy/worker/spent_ports.hpp"
 #include "proxy/worker/ticket.hpp"
@@ -78,6 +79,7 @@ struct Context {
   absl::flat_hash_map<IpAddress, size_t> websockets;  ///< By source, with gRPC's streams.
   FarRanges far_ranges{usage};
   SourceBudgets frame_budgets;
+  Pacer pacer{};
 };
 
 }  // namespace seawall::proxy

@@ -49,7 +49,8 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
     const Viewer viewer{.request = request_.head()};
     DecoderMemory unused(context_, request_.address());
     Stream& client = reply_.begin_tunnel(parser.head());
-    WebSocket websocket(context_, fiber_, client, reply_, host_, {}, done_by_host, viewer, unused);
+    WebSocket websocket(context_, fiber_, client, reply_, host_, {}, done_by_host, viewer, unused,
+                        request_.pace());
     reply_.end_with(co_await websocket.carry());
     co_return std::nullopt;
   }

@@ -4,6 +4,7 @@
 
 #include "proxy/http/codings.hpp"
 #include "proxy/keys/stored_answer.hpp"
+#include "proxy/request/paced_search.hpp"
 #include "proxy/worker/decoder_memory.hpp"
 
 namespace seawall::proxy {
@@ -22,7 +23,7 @@ class Replay {
         hider_(hider),
         viewer_(viewer),
         fiber_(fiber),
-        client_(request.stream()),
+        search_(fiber, request),
         reply_(reply),
         answer_(std::move(answer)),
         stored_bytes_(stored_bytes),
@@ -67,11 +68,8 @@ class Replay {
   }
 
   Task<Step> advance() {
-    const Instant began = Clock::now();
-    const Step step = body_->step();
-    const Duration worked = Clock::now() - began;
+    const Step step = co_await search_.step(*body_, false);
     if (!co_await window_.follow(fiber_, *body_)) is_short_of_memory_ = true;
-    if (step == Step::went_on && client_.must_give_way(worked)) co_await fiber_.wait(Fiber::kNever);
     co_return is_short_of_memory_ ? Step::failed : step;
   }
 
@@ -117,7 +115,7 @@ class Replay {
   const Hider& hider_;
   const Viewer& viewer_;
   Fiber& fiber_;
-  Stream& client_;
+  PacedSearch search_;
   Reply& reply_;
   Answer answer_;
   size_t stored_bytes_;

@@ -51,6 +51,7 @@ Server::Server(Loop& loop, Admitter& admitter, Handlers handlers)
       watch_(loop, context_.poller.fd(), [this] { take_turn(); }) {
   admitter.decided.on_added = [this] { request_turn(); };
   context_.poller.on_work = [this] { request_turn(); };
+  context_.pacer.on_waiting = [this] { request_turn(); };
 }
 
 Server::~Server() {
@@ -71,10 +72,11 @@ void Server::take_turn() {
   review_connections();
   wake_some_connections();
   wake_decided();
+  context_.pacer.serve(context_.poller.has_queue());
   context_.wakeups.run();
   finish_turn();
   if (context_.poller.has_queue() || !context_.admitter.decided.queue.empty() || !unreviewed_.empty() ||
-      unwoken_ > 0 || !context_.wakeups.empty())
+      unwoken_ > 0 || !context_.wakeups.empty() || context_.pacer.next() == Instant())
     request_turn();
 }
 
@@ -306,6 +308,7 @@ void Server::sweep(Instant now) {
   context_.abandoned.sweep();
   context_.sockets.measure();
   context_.frame_budgets.sweep(now);
+  context_.pacer.sweep(now);
   bool is_busy = connections() > 0 || !guests_.empty() || !context_.abandoned.empty();
   for (const auto& [name, service] : services_) {
     service->pool.close_stale(now);
@@ -325,7 +328,9 @@ void Server::finish_turn() {
   }
   for (const Guest* guest : std::exchange(ended_guests_, {})) guests_.erase(guest);
   for (detour::wire::Parcel& parcel : context_.pipes.take_parcels()) handlers_.on_parcel(std::move(parcel));
-  if (context_.alarms.next() != Fiber::kNever) alarm_.set_no_later_than(context_.alarms.next());
+  for (const Instant next : {context_.alarms.next(), context_.pacer.next()}) {
+    if (next != Fiber::kNever && next != Instant()) alarm_.set_no_later_than(next);
+  }
   if (context_.poller.handshake_lag() >= kLagPeriod && Clock::now() >= next_lag_told_) {
     next_lag_told_ = Clock::now() + kLagPeriod;
     handlers_.on_handshake_lag(context_.poller.handshake_lag());

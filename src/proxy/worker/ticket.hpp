@@ -7,7 +7,7 @@
 
 #include "base/address.hpp"
 #include "detour/detour.pb.h"
-#include "proxy/http/message.hpp"
+#include "proxy/http/sent_fields.hpp"
 #include "proxy/io/task.hpp"
 #include "proxy/keys/keyed.hpp"
 #include "proxy/outcomes.hpp"
@@ -42,6 +42,10 @@ struct Query {
   size_t body_bytes = 0;       ///< That have been read.
   std::string_view credential;
   std::string_view fingerprint;  ///< See Ja4.
+  // For request rules, likewise.
+  const SentFields* sent = nullptr;
+  std::string_view subject;                        ///< Of its client's certificate.
+  std::span<const std::string> credential_fields;  ///< The service's own.
 };
 
 struct Verdict {
@@ -141,6 +145,9 @@ class Admitter {
   virtual std::unique_ptr<Ticket> new_ticket() = 0;
   /// For a request further down a pipeline: its key may be claimed before it is asked about.
   virtual std::unique_ptr<Ticket> claim_early(std::string_view service, Keyed keyed) = 0;
+  /// For a request that the gateway will answer itself, unless this refuses it. It needs no permit, but
+  /// passes the rules and counts against its source.
+  virtual Verdict judge_own(const Query& /*query*/) { return {}; }
   /// For the access log: a keyed digest, as `top` and request rules know it.
   [[nodiscard]] virtual std::string account_of(std::string_view /*credential*/) const { return {}; }
   /// Likewise, for Transport::site().

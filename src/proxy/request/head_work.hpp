@@ -1,0 +1,30 @@
+// Charges a request for the work on its head, from here to end(). A usual head is not worth timing.
+#pragma once
+
+#include "proxy/request/incoming_request.hpp"
+
+namespace seawall::proxy {
+
+class HeadWork {
+ public:
+  explicit HeadWork(IncomingRequest& request) : pace_(request.pace()) {
+    constexpr size_t kUsualBytes = 4096;
+    const Head& head = request.head();
+    size_t bytes = head.method.size() + head.target.size();
+    for (const Field& field : head.fields) bytes += sizeof field + field.name.size() + field.value.size();
+    if (bytes > kUsualBytes) began_ = Clock::now();
+  }
+  HeadWork(const HeadWork&) = delete;
+  HeadWork& operator=(const HeadWork&) = delete;
+  ~HeadWork() { end(); }
+
+  void end() {
+    if (began_ != Instant()) pace_.charge(Clock::now() - std::exchange(began_, {}));
+  }
+
+ private:
+  Pace& pace_;
+  Instant began_;
+};
+
+}  // namespace seawall::proxy

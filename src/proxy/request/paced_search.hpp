@@ -1,0 +1,24 @@
+// Takes a response's body through its masker at the pace that its client's source is allowed.
+#pragma once
+
+#include "proxy/hiding/body_masker.hpp"
+#include "proxy/request/incoming_request.hpp"
+
+namespace seawall::proxy {
+
+class PacedSearch {
+ public:
+  PacedSearch(Fiber& fiber, IncomingRequest& request) : fiber_(fiber), request_(request) {}
+
+  /// One step, in its turn. A costly search fails once its client has left. With `is_kept`, a retry may want
+  /// the result, so it fails only if the body is also inflated, and its source has other work waiting.
+  Task<BodyMasker::Step> step(BodyMasker& body, bool is_kept);
+
+ private:
+  Fiber& fiber_;
+  IncomingRequest& request_;
+  size_t earned_bytes_ = 0;
+  std::optional<Duration> worked_;  // by the last step, if another follows without a read
+};
+
+}  // namespace seawall::proxy
