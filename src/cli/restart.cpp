@@ -10,8 +10,6 @@ namespace seawall::cli {
 namespace {
 
 constexpr Duration kPatience = 60s;
-/// One waits for slow transfers as long as a drain would.
-constexpr Duration kPatienceWithGateways = 12min;
 
 /// Returns the successor's status.
 http::Json restart(Context& context, const std::string& site) {
@@ -20,9 +18,8 @@ http::Json restart(Context& context, const std::string& site) {
   const bool is_site = before.contains("bgp");
   if (!is_site && !before.contains("restart"))
     throw InputError("{} is not a site or a gateway; restart its service instead", site);
-  const Duration patience = is_site ? kPatience : kPatienceWithGateways;
   const http::Json predecessor = context.call("POST", node + "/v1/restart").at("run");
-  for (const Instant limit = Clock::now() + patience; Clock::now() < limit;) {
+  for (Instant limit = Clock::now() + kPatience; Clock::now() < limit;) {
     std::this_thread::sleep_for(500ms);
     http::Json status;
     try {
@@ -34,11 +31,13 @@ http::Json restart(Context& context, const std::string& site) {
     const http::Json& part = status.at(is_site ? "bgp" : "restart");
     if (const std::string failure = part.at("handover_error"); !failure.empty())
       throw Error("{} has not restarted: {}. See its log", site, failure);
+    // A gateway that waits for its requests sets its own limits.
+    if (!is_site && part.at("run") == predecessor && part.at("handing_over")) limit = Clock::now() + kPatience;
     if (part.at("run") != predecessor && part.value("may_announce", true) &&
         !part.at("handing_over").get<bool>())
       return status;
   }
-  throw Error("{} has not caught up after {} s; see its log", site, patience / 1s);
+  throw Error("{} has not caught up after {} s; see its log", site, kPatience / 1s);
 }
 
 }  // namespace

@@ -7,28 +7,32 @@ namespace seawall::gateway {
 using handover::Order;
 
 constexpr Duration kTickPeriod = 10ms;
-/// New requests wait this long for the slowest one in flight. With the exec, it must leave time for an answer
-/// or a refusal within 2 s.
-constexpr Duration kLongestHold = 800ms;
-constexpr Duration kThinning = 5s;
+/// New requests wait this long for one in flight that may not be cut.
+constexpr Duration kLongestHold = 8s;
+/// And this long for other transfers. With the exec, it leaves time for an answer or a refusal within 2 s.
+constexpr Duration kFirstHoldForTransfers = 800ms;
+/// After this, they are cut.
+constexpr Duration kLastHoldForTransfers = 4s;
 /// For a site that is reachable, and loses most packets.
 constexpr Duration kLongestTelling = 2s;
 /// For the voter's resignation and the access log's last lines.
 constexpr Duration kLeastTelling = 100ms;
 
-Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels)
+Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels, std::function<void(std::string)> on_failure)
     : node_(node),
       supervisor_(supervisor),
       tunnels_(tunnels),
+      on_failure_(std::move(on_failure)),
       timer_(node.loop(), std::bind_front(&Departure::tick, this)) {
   supervisor.shards().on_receive(ipc::Subject::handover, std::bind_front(&Departure::receive, this));
-  // Its replacement has no connections, since the door is shut.
-  supervisor.shards().on_exit([this](ipc::ShardId shard) { awaited_.erase(shard.index); });
+  // Its replacement has no connections yet, and gets the next order.
+  supervisor.shards().on_exit([this](ipc::ShardId shard) { by_shard_.erase(shard.index); });
 }
 
 void Departure::begin() {
   began_ = Clock::now();
-  enter(Stage::shutting);
+  is_last_pass_ = has_slow_requests_ = false;
+  enter(Stage::waiting);
   timer_.set(began_);
 }
 
@@ -51,22 +55,25 @@ void Departure::order(Order::Step step) {
   ipc::ShardPool& shards = supervisor_.shards();
   shards.broadcast(ipc::Subject::handover, order.SerializeAsString());
   for (size_t index = 0; index < shards.size(); ++index) {
-    if (shards.pid(index) > 0) awaited_.insert(index);
+    if (shards.pid(index) > 0) by_shard_[index].set_request(fmt::format("the work of shard {}", index));
   }
 }
 
 void Departure::enter(Stage stage) {
-  using Stance = Supervisor::Stance;
   stage_ = stage;
   entered_ = Clock::now();
-  supervisor_.set_stance(stage == Stage::none       ? Stance::open
-                         : stage == Stage::thinning ? Stance::leaving
-                                                    : Stance::shut);
+  supervisor_.set_shut(stage >= Stage::shutting);
+  if (stage == Stage::none) order(Order::RELEASE);
+  if (stage == Stage::waiting) order(Order::NOTE);
   if (stage == Stage::holding) {
     legacy_.header.mutable_lacked()->Assign(supervisor_.lacks().begin(), supervisor_.lacks().end());
     order(Order::HOLD);
   }
-  if (stage == Stage::none || stage == Stage::thinning) order(Order::RELEASE);
+  if (stage == Stage::refusing) {
+    spdlog::warn("refusing requests until those in flight have ended, such as {}", unfinished().request());
+    order(Order::REFUSE);
+  }
+  if (stage == Stage::sealing) order(Order::SEAL);
   if (stage == Stage::parking) order(Order::PARK);
   if (stage == Stage::telling) {
     spdlog::info("handing over {} connections; {} others will be reset", legacy_.connections.size(),
@@ -80,7 +87,7 @@ void Departure::enter(Stage stage) {
 
 void Departure::receive(size_t shard, ipc::Message& message) {
   auto reply = mesh::decode<handover::Reply>(as_bytes(message.bytes)).value_or(handover::Reply());
-  if (stage_ == Stage::holding && reply.settled() == attempt_) awaited_.erase(shard);
+  if (reply.unfinished().attempt() == attempt_) by_shard_[shard] = reply.unfinished();
   if (stage_ != Stage::parking) return;
   if (reply.has_parked()) {
     message.descriptors.resize(1);
@@ -88,7 +95,7 @@ void Departure::receive(size_t shard, ipc::Message& message) {
     legacy_.connections.push_back({std::move(*reply.mutable_parked()), std::move(message.descriptors[0])});
   } else if (reply.has_dropped()) {
     dropped_ += reply.dropped();
-    awaited_.erase(shard);
+    by_shard_.erase(shard);
   }
 }
 
@@ -99,29 +106,72 @@ bool Departure::sites_have_heard() const {
   });
 }
 
+handover::Unfinished Departure::unfinished() const {
+  handover::Unfinished all;
+  for (const auto& [shard, own] : by_shard_) all.MergeFrom(own);
+  return all;
+}
+
+void Departure::fail(std::string why) {
+  enter(Stage::none);
+  on_failure_(std::move(why));
+}
+
+void Departure::follow_wait(const handover::Unfinished& left, Instant now) {
+  const bool has_request = !left.request().empty();
+  has_slow_requests_ |= has_request && now - entered_ >= kLongestHold;
+  if (!has_request && !left.has_transfers()) return enter(Stage::shutting);
+  if (now - began_ < Drain::kLongestForTransfers) return;
+  if (has_request) return fail(left.request() + " has not ended");
+  is_last_pass_ = true;
+  enter(Stage::shutting);
+}
+
+// Something long may have begun since the wait. That gets one more wait, during which the gateway serves.
+void Departure::follow_hold(const handover::Unfinished& left, Duration taken) {
+  if (!left.request().empty()) {
+    if (taken < kLongestHold) return;
+    if (is_last_pass_ || has_slow_requests_) return enter(Stage::refusing);
+  } else if (left.has_unstored_outcomes()) {
+    if (taken >= kLongestHold) fail("the ledger has yet to store some of its responses");
+    return;
+  } else if (stage_ == Stage::sealing) {
+    return enter(Stage::parking);
+  } else if (!left.has_transfers() || (is_last_pass_ && taken >= kLastHoldForTransfers)) {
+    return enter(Stage::sealing);
+  } else if (is_last_pass_ || taken < kFirstHoldForTransfers) {
+    return;
+  }
+  is_last_pass_ = true;
+  enter(Stage::waiting);
+}
+
 void Departure::tick(Instant now) {
+  const handover::Unfinished left = unfinished();
   const Duration taken = now - entered_;
   switch (stage_) {
     case Stage::none:
     case Stage::over:
       return;
+    case Stage::waiting:
+      follow_wait(left, now);
+      break;
     case Stage::shutting:
       if (taken >= Drain::kStragglers) enter(Stage::holding);
       break;
     case Stage::holding:
-      if (awaited_.empty() || taken >= kLongestHold) {
-        const bool goes_on = awaited_.empty() || now - began_ >= Drain::kLongestForTransfers;
-        enter(goes_on ? Stage::parking : Stage::thinning);
+    case Stage::sealing:
+      follow_hold(left, taken);
+      break;
+    case Stage::refusing:
+      if (left.request().empty()) {
+        enter(Stage::sealing);
+      } else if (taken >= from_seconds(node_.config().gateway.application_timeout_s)) {
+        fail(left.request() + " has not ended");
       }
       break;
-    case Stage::thinning:
-      // As in a drain, it serves on for as long as a slow transfer lasts.
-      if (taken >= kThinning &&
-          (supervisor_.levels().transferring == 0 || now - began_ >= Drain::kLongestForTransfers))
-        enter(Stage::shutting);
-      break;
     case Stage::parking:
-      if (awaited_.empty()) enter(Stage::telling);
+      if (by_shard_.empty()) enter(Stage::telling);
       break;
     case Stage::telling:
       if (taken >= (sites_have_heard() ? kLeastTelling : kLongestTelling)) enter(Stage::over);

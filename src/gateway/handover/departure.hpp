@@ -10,8 +10,10 @@ namespace seawall::gateway {
 
 class Departure {
  public:
-  /// It stops the node's loop when the legacy is complete.
-  Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels);
+  /// It stops the node's loop when the legacy is complete. If it cannot get there without the loss of an
+  /// outcome, the gateway serves on, and `on_failure` learns why.
+  Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,
+            std::function<void(std::string)> on_failure);
 
   void begin();
   /// False if it is too late.
@@ -23,9 +25,11 @@ class Departure {
  private:
   enum class Stage : std::uint8_t {
     none,
+    waiting,   ///< The gateway serves as usual, while the requests and transfers under way finish.
     shutting,  ///< Sites and gateways send nothing new, and the handshakes under way finish.
     holding,   ///< Requests wait in their connections, while those in flight finish.
-    thinning,  ///< Some took too long. The gateway serves again, and sends its active clients elsewhere.
+    refusing,  ///< Some that may not be cut take long, so the others get 503.
+    sealing,   ///< The shards confirm that no such request is left, and that none can begin.
     parking,
     telling,  ///< The sites learn that the connections will live on.
     over,
@@ -34,17 +38,25 @@ class Departure {
   void enter(Stage stage);
   void order(handover::Order::Step step);
   void receive(size_t shard, ipc::Message& message);
+  /// Of all shards.
+  [[nodiscard]] handover::Unfinished unfinished() const;
   void tick(Instant now);
+  void follow_wait(const handover::Unfinished& left, Instant now);
+  void follow_hold(const handover::Unfinished& left, Duration taken);
+  void fail(std::string why);
   [[nodiscard]] bool sites_have_heard() const;
 
   node::Node& node_;
   Supervisor& supervisor_;
   flows::GatewayEnd& tunnels_;
+  std::function<void(std::string)> on_failure_;
   Stage stage_ = Stage::none;
   Instant began_;
   Instant entered_;
   std::uint32_t attempt_ = 0;
-  std::set<size_t> awaited_;  // shards
+  bool is_last_pass_ = false;
+  bool has_slow_requests_ = false;  // so that a second hold would be as vain as the first
+  std::map<size_t, handover::Unfinished> by_shard_;  // until it has parked
   std::uint64_t dropped_ = 0;
   Legacy legacy_;
   Timer timer_;

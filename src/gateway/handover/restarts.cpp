@@ -29,7 +29,7 @@ Restarts::Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& 
     : node_(node),
       program_(std::move(program)),
       inheritance_(node, supervisor, tunnels, std::move(legacy)),
-      departure_(node, supervisor, tunnels),
+      departure_(node, supervisor, tunnels, std::bind_front(&Restarts::fail, this)),
       timer_(node.loop(), std::bind_front(&Restarts::follow_check, this)),
       signal_(node.loop(), SIGUSR2) {
   node.add_status("restart", [this] { return status(); });
@@ -87,7 +87,11 @@ void Restarts::follow_check(Instant now) {
     return departure_.begin();
   }
   const std::string said = read_file(fmt::format("/proc/self/fd/{}", check_output_.get()));
-  error_ = fmt::format("{} could not take over: {:.500}", program_.string(), said);
+  fail(fmt::format("{} could not take over: {:.500}", program_.string(), said));
+}
+
+void Restarts::fail(std::string why) {
+  error_ = std::move(why);
   absl::StripAsciiWhitespace(&error_);
   spdlog::error("not restarting: {}", error_);
 }

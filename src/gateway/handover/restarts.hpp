@@ -24,6 +24,7 @@ class Restarts {
   void await_signal();
   void begin();
   void follow_check(Instant now);
+  void fail(std::string why);
   [[nodiscard]] bool is_under_way() const;
   [[nodiscard]] http::Json status() const;
 

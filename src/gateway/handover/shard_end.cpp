@@ -1,5 +1,6 @@
 #include "gateway/handover/shard_end.hpp"
 
+#include <absl/strings/escaping.h>
 #include <sys/prctl.h>
 
 #include <boost/asio/io_context.hpp>
@@ -48,10 +49,15 @@ void ShardEnd::resume(const Connection& state, UniqueFd application) {
 void ShardEnd::obey(const ipc::Message& message) {
   const auto order = mesh::decode<Order>(as_bytes(message.bytes)).value();
   attempt_ = order.attempt();
-  if (order.step() != Order::RELEASE)
-    return settle_and(order.step() == Order::PARK ? Aim::park : Aim::report);
-  aim_ = Aim::serve;
-  shard_.server().set_holding(false);
+  const Order::Step step = order.step();
+  proxy::Server& server = shard_.server();
+  server.set_refusing(step == Order::REFUSE || step == Order::SEAL || step == Order::PARK);
+  if (step == Order::HOLD || step == Order::SEAL) return settle_and(Aim::report);
+  if (step == Order::PARK) return settle_and(Aim::park);
+  server.set_holding(false);
+  if (step == Order::NOTE) server.note_present_work();
+  aim_ = step == Order::NOTE ? Aim::report_noted : step == Order::REFUSE ? Aim::report : Aim::serve;
+  timer_.set(Clock::now());
 }
 
 void ShardEnd::settle_and(Aim aim) {
@@ -62,18 +68,31 @@ void ShardEnd::settle_and(Aim aim) {
 }
 
 bool ShardEnd::is_settled() {
-  return !shard_.has_unstored_outcomes() &&
-         shard_.server().is_settled([this](std::uint64_t flow) { return tunnel_.can_park({flow}); });
+  return !shard_.has_unstored_outcomes() && !shard_.has_unsent_parcels() && shard_.server().is_settled(can_park_);
 }
 
 void ShardEnd::tick(Instant now) {
   if (aim_ == Aim::serve) return;
   if (aim_ == Aim::park && (now - ordered_ >= kLongestBeforeParking || is_settled())) park();
-  if (aim_ == Aim::park || !is_settled()) return timer_.set(now + kTickPeriod);
-  if (aim_ == Aim::exit) return node_.loop().stop();
-  Reply settled;
-  settled.set_settled(attempt_);
-  reply(settled);
+  if (aim_ == Aim::exit && is_settled()) return node_.loop().stop();
+  if (aim_ == Aim::report || aim_ == Aim::report_noted) report();
+  timer_.set(Clock::now() + kTickPeriod);
+}
+
+void ShardEnd::report() {
+  proxy::Server& server = shard_.server();
+  const bool is_of_all = aim_ == Aim::report;
+  const proxy::Work work = is_of_all ? server.unsettled_work(can_park_) : server.noted_work(can_park_);
+  Reply news;
+  Unfinished& unfinished = *news.mutable_unfinished();
+  unfinished.set_attempt(attempt_);
+  if (!work.may_be_cut()) {
+    const std::string key = absl::CHexEscape({work.key.data(), work.key.size()});
+    unfinished.set_request(key.empty() ? "a request without a key" : "the request with the key \"" + key + '"');
+  }
+  unfinished.set_has_transfers(work || (is_of_all && shard_.has_unsent_parcels()));
+  unfinished.set_has_unstored_outcomes(is_of_all && shard_.has_unstored_outcomes());
+  if (std::exchange(reported_, news.SerializeAsString()) != reported_) reply(news);
 }
 
 void ShardEnd::reply(const Reply& reply, const std::vector<int>& descriptors) {

@@ -30,10 +30,10 @@ class Shard {
   void resume(std::uint64_t flow, const Endpoint& client, std::unique_ptr<proxy::Transport> transport,
               const proxy::parked::Connection& state, UniqueFd application);
   proxy::Server& server() { return server_; }
-  /// Whether an answer has yet to reach the ledger, or the home of a guest.
-  [[nodiscard]] bool has_unstored_outcomes() const {
-    return ledger_.has_unstored_outcomes() || router_.has_backlog();
-  }
+  /// Whether an answer has yet to reach the ledger.
+  [[nodiscard]] bool has_unstored_outcomes() const { return ledger_.has_unstored_outcomes(); }
+  /// Whether one has yet to reach the home of a guest.
+  [[nodiscard]] bool has_unsent_parcels() const { return router_.has_backlog(); }
 
  private:
   void obey(const ipc::Message& message);

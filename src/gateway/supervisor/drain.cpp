@@ -15,13 +15,13 @@ bool Drain::stage_is_done(Instant now, size_t connections) const {
   switch (stage_) {
     case Stage::waiting:
       return connections == 0 ||
-             ((now - last_request_ >= quiet_ || now - entered_ >= kMostQuietSpells * quiet_) &&
+             ((now - last_request_ >= quiet_ || now - entered_ >= kMostQuietSpells * quiet_) && now >= outcome_open_until_ &&
               now >= std::min(transferring_until_, entered_ + kLongestForTransfers));
     case Stage::shutting:
       return now - entered_ >= kStragglers;
     case Stage::closing:
       return connections == 0 ||
-             (now - entered_ >= patience_ &&
+             (now - entered_ >= patience_ && now >= outcome_open_until_ &&
               now >= std::min(transferring_until_, entered_ + patience_ + kLastForTransfers));
     case Stage::over:
       break;

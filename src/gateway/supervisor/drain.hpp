@@ -36,6 +36,8 @@ class Drain {
   /// Call while requests or answers are on their way from or to clients, whose lines may be slow. They
   /// are waited for in the first stage, while the gateway still serves.
   void on_transfer(Instant now);
+  /// Call while a request awaits its outcome. Neither the first stage nor the last ends meanwhile.
+  void on_open_outcome(Instant now) { outcome_open_until_ = now + kStragglers; }
   void tick(Instant now, size_t connections);
   [[nodiscard]] Stage stage() const { return stage_; }
 
@@ -51,6 +53,7 @@ class Drain {
   Instant entered_;
   Instant last_request_;
   Instant transferring_until_;
+  Instant outcome_open_until_;
 };
 
 }  // namespace seawall::gateway

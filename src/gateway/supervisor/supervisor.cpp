@@ -218,7 +218,7 @@ std::vector<bool> Supervisor::share_conditions() {
   proxy::wire::Conditions& conditions = *orders.mutable_conditions();
   *conditions.mutable_ticket_keys() = ticket_keys_.usable(Clock::now());
   conditions.set_workers(shards_.size());
-  conditions.set_draining(drain_ || is_dismissed_ || stance_ == Stance::leaving);
+  conditions.set_draining(drain_ || is_dismissed_);
   conditions.set_crowded(admission_.supervisor().is_short_of_connections());
   conditions.set_closing(has_reached(Drain::Stage::closing));
   const auto findings = applications_.health().findings();
@@ -263,6 +263,7 @@ void Supervisor::advance_drain(Instant now) {
   if (!drain_) return;
   const ShardReport::Levels all = levels();
   if (all.transferring > 0) drain_->on_transfer(now);
+  if (all.awaiting_outcome > 0) drain_->on_open_outcome(now);
   // Once the last session with a site has ended, no client can be heard or answered.
   const size_t clients = has_had_site_ && !has_site ? 0 : admission_.connections();
   drain_->tick(now, clients + all.requests + all.at_applications);  // guests too
@@ -274,9 +275,9 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   const double most_connections =
       std::min<double>(node_.config().gateway.max_connections, shards_.size() * connections_per_shard());
   const bool serves = has_started_ && shards_.ready_count() > 0;
-  const bool shut = !serves || stance_ == Stance::shut || std::ranges::count(healthy, true) == 0 ||
+  const bool shut = !serves || is_shut_ || std::ranges::count(healthy, true) == 0 ||
                     has_reached(Drain::Stage::shutting) || admission_.connections() >= most_connections;
-  const bool takes_requests = serves && stance_ == Stance::open && !is_dismissed_ &&
+  const bool takes_requests = serves && !is_shut_ && !is_dismissed_ &&
                               !has_reached(Drain::Stage::shutting) && ledger_.available();
   // Guests use its share while it waits for its own clients, and are no reason to wait.
   const bool stays = !drain_ || admission_.connections() > 0;
@@ -292,7 +293,7 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
        .withdrawn = shut || drain_ || !takes_requests,
        .draining = drain_ || is_dismissed_,
        .takes_guests = takes_requests && stays && levels().congested == 0,
-       .lends = stance_ != Stance::shut && !applications_.unconfirmed_requests().doubts_previous_run(),
+       .lends = !is_shut_ && !applications_.unconfirmed_requests().doubts_previous_run(),
        .is_exempt = [this](const IpAddress& client) {
          return is_partner(client, handlers_.partners(), node_.config().gateway);
        }});

@@ -49,9 +49,8 @@ class Supervisor {
   /// longer is in vain.
   void drain(std::function<void()> on_drained);
 
-  /// For a hand-over. `leaving` is as the first stage of a drain, and `shut` takes no new client or guest.
-  enum class Stance : std::uint8_t { open, leaving, shut };
-  void set_stance(Stance stance) { stance_ = stance; }
+  /// For a hand-over. While it is shut, it takes no new client or guest.
+  void set_shut(bool is_shut) { is_shut_ = is_shut; }
   /// What keeps some request from running here. The words cross a hand-over.
   [[nodiscard]] const std::set<std::string>& lacks() const { return lacks_; }
   /// Whether it has started far enough to serve all that its predecessor could, here or on a detour.
@@ -108,7 +107,7 @@ class Supervisor {
   KnownAddresses known_addresses_{node_};
   Dismissal dismissal_{node_};
   bool is_dismissed_ = false;
-  Stance stance_ = Stance::open;
+  bool is_shut_ = false;
   std::set<std::string> lacks_;
   std::set<std::string> predecessor_lacked_;
   bool can_serve_ = false;

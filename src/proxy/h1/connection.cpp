@@ -13,6 +13,7 @@ namespace {
 /// A new connection has this long to speak, even if the gateway is closing or crowded.
 constexpr Duration kFirstRequestSoon = 5s;
 constexpr Duration kLinger = 10s;
+constexpr Duration kDeliveryCheckPeriod = 5s;
 /// A client with more requests than this outstanding is eager.
 constexpr int kUsualPipeline = 4;
 constexpr int kMaxRefusedBehind = 32;  // then an endless pipeline asks again
@@ -27,7 +28,6 @@ Connection::Connection(Context& context, std::shared_ptr<Service> service, const
     : ClientConnection(std::move(service), client_address, seat),
       context_(context),
       is_exempt_(is_exempt),
-      predates_drain_(!context.conditions.draining()),
       client_(std::move(transport), nullptr),
       task_(application ? run_inherited_websocket(*inherited, std::move(application), ended) : run(ended)) {
   client_.attach(&fiber_);
@@ -88,6 +88,8 @@ void Connection::review(Instant now) {
   check_credentials();
   has_lapsed_ |= now >= certified_until_;
   seat_.review_at = cut_for_ ? Fiber::kNever : evicted_ || has_lapsed_ ? now : certified_until_;
+  if (!cut_for_ && is_idle() && !is_ending_ && owes_bytes())
+    is_stalled() ? cut(Ending::stalled) : watch_delivery(now);
   if (cut_for_ || (!evicted_ && !has_lapsed_)) return;
   const std::optional<Phase> phase = http2_                 ? http2_->phase()
                                      : exchange_ != nullptr ? std::optional(exchange_->phase())
@@ -108,17 +110,27 @@ void Connection::cut(Ending ending) {
   fiber_.wake();
 }
 
-bool Connection::holds_drain() {
-  if (!predates_drain_ && !context_.conditions.closing()) return false;
-  if (http2_ && http2_->holds_drain()) return true;
-  if (http2_ && !is_idle()) return false;
-  if (exchange_ == nullptr) return owes_bytes_ = owes_bytes_ && !client_.is_acknowledged();
-  return exchange_->holds_drain();
+void Connection::watch_delivery(Instant now) {
+  owes_bytes_ = true;
+  seat_.review_at = std::min(seat_.review_at, now + kDeliveryCheckPeriod);
+}
+
+// The FIN counts as a byte.
+bool Connection::owes_bytes() {
+  return owes_bytes_ = owes_bytes_ && client_.unacknowledged_bytes() > (is_ending_ ? 1 : 0);
+}
+
+Work Connection::work(Instant begun_before) {
+  using enum Work::Kind;
+  if (exchange_ != nullptr) return exchange_->work(begun_before);
+  if (reply_ != nullptr) return {reply_->is_blocked() ? backlog : none};  // an inherited WebSocket
+  if (const Work work = http2_ ? http2_->work(begun_before) : Work(); work || !is_idle()) return work;
+  return {!owes_bytes() ? none : is_ending_ ? transfer : backlog};
 }
 
 ClientConnection::Rest Connection::rest() {
   if (reply_ != nullptr && reply_->websocket != nullptr) return reply_->websocket->rest(is_held_);
-  if (exchange_ != nullptr) return exchange_->holds_drain() ? Rest::busy : Rest::endless;
+  if (exchange_ != nullptr) return exchange_->work(Fiber::kNever) ? Rest::busy : Rest::endless;
   // One that is closing has only to deliver its last answer. The FIN counts as a byte.
   if (is_ending_) return client_.unacknowledged_bytes() > 1 ? Rest::busy : Rest::endless;
   return http2_ ? http2_->rest() : Rest::at_rest;
@@ -197,8 +209,9 @@ Task<Ending> Connection::serve_http2() {
     }
     http2_->set_held(is_held_);
     const std::optional<Ending> ending = http2_->advance(is_sweep);
-    used_ = owes_bytes_ = http2_->was_used();
+    used_ = http2_->was_used();
     idle_since_ = http2_->idle_since();
+    if (used_) watch_delivery(idle_since_);
     if (ending == Ending::flooding) co_await client_.await_delivery(kGrace);  // its GOAWAY says what has run
     if (ending) co_return *ending;
     is_sweep = !co_await fiber_.wait(http2_->is_idle() ? idle_deadline() : Instant());
@@ -210,7 +223,7 @@ Instant Connection::idle_deadline() const {
   if (context_.conditions.closing()) return idle_since_ + (used_ ? 0s : kFirstRequestSoon);
   const bool gives_way = context_.conditions.crowded() && !is_exempt_;
   const Duration patience = used_ ? Duration::max() : gives_way ? kFirstRequestSoon : kClientPatience;
-  return std::max(idle_since_ + std::min(patience, context_.idle_timeout), seat_.spared_until);
+  return seat_.end_of_wait(idle_since_, std::min(patience, context_.idle_timeout));
 }
 
 std::optional<Ending> Connection::reason_to_leave(Instant now) const {
@@ -306,6 +319,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   H1Request request(context_, fiber_, client_, client_address_, lookahead_);
   if (held_since_ != Fiber::kNever) request.count_hold(std::exchange(held_since_, Fiber::kNever));
   H1Reply reply(context_, request, client_);
+  reply.seat = &seat_;
   Exchange exchange(context_, service_, fiber_, request, reply,
                     {client_address_, service_->endpoint_for(client_address_), client_.uses_tls(),
                      certified != nullptr ? std::optional(certified->certificate) : std::nullopt},
@@ -319,12 +333,13 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   request_ = nullptr;
   reply_ = nullptr;
   context_.sockets.rest(client_);
-  used_ = owes_bytes_ = true;
+  used_ = true;
   last_was_refused_ = exchange.was_refused();
   last_found_no_room_ = exchange.was_refused_for_room();
   owes_move_ = exchange.owes_move();
   waited_in_vain_ = exchange.waited_in_vain();
   idle_since_ = Clock::now();
+  watch_delivery(idle_since_);
   co_return next;
 }
 

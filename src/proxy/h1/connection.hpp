@@ -25,11 +25,12 @@ class Connection final : public ClientConnection {
              const parked::Connection* inherited = nullptr, UniqueFd application = {});
   ~Connection() override;
 
+  Stream& client() override { return client_; }
   void evict(bool must_hurry) override;
   void review(Instant now) override;
   [[nodiscard]] bool is_idle() const override;
   [[nodiscard]] bool awaits_name() const override;
-  [[nodiscard]] bool holds_drain() override;
+  [[nodiscard]] Work work(Instant begun_before) override;
   [[nodiscard]] Rest rest() override;
   [[nodiscard]] bool park(parked::Connection& state, int& socket) override;
 
@@ -50,6 +51,9 @@ class Connection final : public ClientConnection {
   Task<> close(Ending ending);
   Task<> discard_input();
   void check_credentials();
+  /// After a response. Its client may never take what lies in the socket.
+  void watch_delivery(Instant now);
+  [[nodiscard]] bool owes_bytes();
   /// Resets the client now. An application that has its request is heard out, as after the client's own
   /// reset.
   void cut(Ending ending);
@@ -61,7 +65,6 @@ class Connection final : public ClientConnection {
 
   Context& context_;
   bool is_exempt_;
-  bool predates_drain_;
   bool owes_bytes_ = false;  // which its client may not have acknowledged
   bool is_established_ = false;
   bool is_ending_ = false;

@@ -45,6 +45,7 @@ Task<Ending> Connection::resume_websocket(const parked::Connection& state, Uniqu
               fiber_);
   H1Request request(context_, fiber_, client_, client_address_, lookahead_);
   H1Reply reply(context_, request, client_);
+  reply.seat = &seat_;
   reply.resume_tunnel();
   reply_ = &reply;
   ++context_.websockets[source];

@@ -86,9 +86,11 @@ ClientConnection::Rest H2Connection::rest() const {
   return Clock::now() - stage_since_ < kLongestWaitForAnswer ? busy : endless;
 }
 
-bool H2Connection::holds_drain() const {
-  return !waiting_.empty() || !unsent_.empty() || stage_ == Stage::announced ||
-         !std::ranges::all_of(streams_, &H2Stream::is_endless);
+Work H2Connection::work(Instant begun_before) const {
+  Work most;
+  if (!is_held_ && (!waiting_.empty() || stage_ == Stage::announced)) most.kind = Work::Kind::transfer;
+  for (const auto& stream : streams_) most = std::max(most, stream->work(begun_before));
+  return std::max(most, {unsent_.empty() ? Work::Kind::none : Work::Kind::backlog});
 }
 
 std::optional<Exchange::Phase> H2Connection::phase() const {

@@ -37,7 +37,7 @@ class H2Connection final : H2Session::Handler {
 
   /// Of the exchange that most deserves a wait, if there is any.
   [[nodiscard]] std::optional<Exchange::Phase> phase() const;
-  [[nodiscard]] bool holds_drain() const;
+  [[nodiscard]] Work work(Instant begun_before) const;
   /// While it is held, new streams wait unread, and the others go on.
   void set_held(bool is_held) { is_held_ = is_held; }
   [[nodiscard]] ClientConnection::Rest rest() const;

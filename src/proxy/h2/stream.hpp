@@ -33,7 +33,11 @@ class H2Stream {
   std::optional<Exchange::Phase> phase() {
     return exchange_ ? std::optional(exchange_->phase()) : std::nullopt;
   }
-  bool is_endless() { return exchange_ && !exchange_->holds_drain(); }
+  Work work(Instant begun_before) {
+    if (exchange_) return exchange_->work(begun_before);
+    return {request_.began() < begun_before ? Work::Kind::transfer : Work::Kind::none};
+  }
+  bool is_endless() { return !work(Fiber::kNever); }
   [[nodiscard]] bool was_answered() const { return was_answered_; }
   [[nodiscard]] bool moves_on() const { return reply_.moves_on(); }
 

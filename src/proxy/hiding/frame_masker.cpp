@@ -2,10 +2,10 @@
 
 namespace seawall::proxy {
 
-bool FrameMasker::mask(std::string_view& input, std::string& out) {
+bool FrameMasker::mask(std::string_view& input, std::string& out, bool stops_between_messages) {
   constexpr size_t kMaxWaitingFrames = 2 * kMentionReach;
   if (is_busy() && !mask_data({}, out)) return false;
-  while (!input.empty() && !is_busy()) {
+  while (!input.empty() && !is_busy() && !(stops_between_messages && is_between_messages())) {
     if (unread_ == 0) {
       if (input.size() < 2) break;
       const ByteView head = as_bytes(input);

@@ -17,7 +17,7 @@ class FrameMasker {
 
   /// Takes what it can from the front of `input`. False for a frame that cannot be searched, or an
   /// address that cannot be taken out.
-  bool mask(std::string_view& input, std::string& out);
+  bool mask(std::string_view& input, std::string& out, bool stops_between_messages = false);
   /// Whether it has stopped within an archive. Call mask() again before waiting for more input.
   [[nodiscard]] bool is_busy() const { return archives_.is_busy(); }
   /// Whether all that it has taken has left, so that a new masker could go on from here.

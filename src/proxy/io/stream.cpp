@@ -85,14 +85,22 @@ Io Stream::try_send(std::string_view& bytes) {
 Task<Io> Stream::send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile) {
   while (true) {
     if (const Io result = try_send(bytes); result != Io::blocked) co_return result;
-    const bool other_moved = meanwhile != nullptr && (*meanwhile)();
-    const std::uint64_t taken = transport_->acknowledged_bytes();
+    if (meanwhile != nullptr && (*meanwhile)()) rare().last_taken = Clock::now();
+    const Instant deadline = last_taken() + patience;
     const Instant now = Clock::now();
-    if (std::exchange(rare().taken_bytes, taken) != taken || other_moved) rare().last_taken = now;
-    const Instant deadline = rare().last_taken + patience;
     if (now >= deadline) co_return Io::blocked;
     co_await fiber().wait(std::min(deadline, now + kProgressPeriod));
   }
+}
+
+Instant Stream::last_taken() {
+  const std::uint64_t taken = acknowledged_bytes();
+  if (std::exchange(rare().taken_bytes, taken) != taken) rare().last_taken = Clock::now();
+  return rare().last_taken;
+}
+
+std::optional<Instant> Stream::stalled_since() {
+  return is_acknowledged() ? std::nullopt : std::optional(last_taken());
 }
 
 Task<bool> Stream::await_delivery(Duration patience) {

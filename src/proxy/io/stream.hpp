@@ -60,6 +60,8 @@ class Stream {
   Task<Io> send(std::string_view bytes, Duration patience, const std::function<bool()>* meanwhile = nullptr);
   /// Waits until the peer's TCP has confirmed all. False if it takes nothing for as long as `patience`.
   Task<bool> await_delivery(Duration patience);
+  /// When the peer was last seen to take any of the bytes that wait for it. Nothing if none do.
+  std::optional<Instant> stalled_since();
 
   /// Looks, whatever the last events said, whether the peer has neither closed nor sent anything.
   bool is_quiet();
@@ -88,6 +90,7 @@ class Stream {
   [[nodiscard]] bool was_ended_by_peer() const { return transport_->was_ended_by_peer(); }
   [[nodiscard]] bool is_acknowledged() const { return unacknowledged_bytes() == 0; }
   [[nodiscard]] size_t unacknowledged_bytes() const { return transport_->unacknowledged_bytes(); }
+  [[nodiscard]] std::uint64_t acknowledged_bytes() const { return transport_->acknowledged_bytes(); }
   [[nodiscard]] size_t held_bytes() const { return transport_->held_bytes(); }
   [[nodiscard]] std::uint32_t site() const { return transport_->site(); }
   [[nodiscard]] int socket() const { return transport_->socket(); }
@@ -117,11 +120,12 @@ class Stream {
   struct Rare {
     std::optional<Endpoint> own_end;
     bool is_aborted = false;
-    std::optional<std::uint64_t> taken_bytes;  // by the peer, when send() last had to wait
+    std::optional<std::uint64_t> taken_bytes;  // by the peer, at the last look
     Instant last_taken;
   };
 
   Rare& rare();
+  Instant last_taken();
   [[nodiscard]] Fiber& fiber() const { return *transport_->fiber(); }
 
   std::unique_ptr<Transport> transport_;

@@ -102,8 +102,12 @@ KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
   if (!settings.has_declining()) declining_ = to_vector(kUsuallyDeclining);
 }
 
+bool is_safe_method(std::string_view method) {
+  return std::ranges::count(kSafeMethods, method) > 0;
+}
+
 const std::string* KeyPolicy::key_field(const Head& request) const {
-  if (std::ranges::count(kSafeMethods, request.method) > 0) return nullptr;
+  if (is_safe_method(request.method)) return nullptr;
   const auto found = std::ranges::find_if(
       key_fields_, [&](const std::string& name) { return request.find(name) != nullptr; });
   return found == key_fields_.end() ? nullptr : &*found;

@@ -65,4 +65,7 @@ class KeyPolicy {
   std::vector<int> declining_with_retry_after_;
 };
 
+/// Such a request changes nothing, so its key is ignored.
+bool is_safe_method(std::string_view method);
+
 }  // namespace seawall::proxy

@@ -19,8 +19,6 @@ constexpr Duration kLongWait = 250ms;
 constexpr Duration kEarlyRefusal = 600ms;
 /// A detour that takes so long to be confirmed has waited for room.
 constexpr Duration kSlowDetour = 600ms;
-/// Any gRPC call may be a stream. One that is younger, or has a key, is taken to have an end.
-constexpr Duration kLongestCall = 5s;
 constexpr size_t kFewWebSockets = 8;
 /// To the applications of one origin.
 constexpr int kMostResends = 3;
@@ -82,13 +80,6 @@ Exchange::Phase Exchange::phase() {
   return reply_.is_open_ended() ? Phase::streaming : Phase::answering;
 }
 
-bool Exchange::holds_drain() {
-  const Duration longest = keyed_ ? context_.application_timeout : kLongestCall;
-  if (waits_for_reader() || (is_call_ && Clock::now() - request_.began() < longest)) return true;
-  if (request_.is_stream() && !request_.is_whole()) return false;
-  return phase() != Phase::streaming || !reply_.is_endless();
-}
-
 void Exchange::count() {
   ServiceCounts& counts = context_.counters.service(service_->name);
   const int status = reply_.status();
@@ -126,6 +117,7 @@ Task<Next> Exchange::serve() {
     service_ = newest_service_;
     if (const auto trouble = check_host()) co_return co_await refuse(*trouble);
   }
+  if (context_.is_refusing) co_return co_await refuse({Refusal::gateway_busy});
   asked_ = Clock::now() - request_.held_for;
   ask();
   co_return co_await obey_verdict();

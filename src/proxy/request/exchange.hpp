@@ -5,6 +5,7 @@
 #include "proxy/http/request.hpp"
 #include "proxy/request/history.hpp"
 #include "proxy/request/relay.hpp"
+#include "proxy/worker/work.hpp"
 
 namespace seawall::proxy {
 
@@ -26,9 +27,8 @@ class Exchange final : Relay::Policy {
   [[nodiscard]] Phase phase();
   /// The connection ends after this answer.
   void make_last() { reply_.end_with(reply_.next().value_or(Ending::finished)); }
-  [[nodiscard]] bool waits_for_reader() const { return reply_.is_blocked(); }
-  /// Whether a drain should wait for it. An event stream always has bytes on their way, and never ends.
-  [[nodiscard]] bool holds_drain();
+  /// As ClientConnection::work().
+  [[nodiscard]] Work work(Instant begun_before);
   [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
   [[nodiscard]] bool was_refused_for_room() const { return refusal_ && is_for_room(*refusal_); }
   /// Whether the silent host of a detour may yet run it, whatever its client has been told.
@@ -40,6 +40,8 @@ class Exchange final : Relay::Policy {
 
  private:
   [[nodiscard]] bool is_guest() const { return history_.passage != nullptr; }
+  /// Here or on a detour, from the question until the answer has gone to the ledger.
+  [[nodiscard]] bool holds_claim() const;
 
   Task<Next> serve();
   void count();

@@ -52,6 +52,8 @@ class Relay {
 
   /// Nothing if the client has the whole answer. A trouble has a refusal only if none of it was sent.
   Task<std::optional<Trouble>> run(Policy& policy);
+  /// Whether on_answer() has been called.
+  [[nodiscard]] bool has_reported() const { return policy_ == nullptr; }
   /// Whether all of the request has arrived at the application's host.
   bool delivered_request() { return call_.is_delivered(); }
   /// Whether the answer is what the whole request got, though the application may have left a body unread

@@ -8,8 +8,8 @@
 
 namespace seawall::proxy {
 
-/// A hand-over waits no longer for the end of a message.
-constexpr Duration kBriefMessage = 500ms;
+/// A hand-over waits no longer for the next part of a message.
+constexpr Duration kBriefPause = 500ms;
 
 WebSocket::WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& reply, Stream& application,
                      const Endpoint& application_address, const Hider& hider, const Viewer& viewer,
@@ -43,9 +43,16 @@ ClientConnection::Rest WebSocket::rest(const bool& is_held) {
   using Rest = ClientConnection::Rest;
   is_held_ = &is_held;
   if (application_.socket() < 0) return Rest::endless;  // on a detour
+  if (reply_.is_blocked()) return Rest::busy;
   if (client_.is_closing() || application_.is_closing()) return Rest::endless;
   if (is_between_messages()) return Rest::at_rest;
-  return Clock::now() - message_began_ < kBriefMessage ? Rest::busy : Rest::endless;
+  return Clock::now() - last_read_ < kBriefPause ? Rest::busy : Rest::endless;
+}
+
+// A guest's home knows better whether the client is out of hearing, so it goes first.
+Instant WebSocket::idle_deadline() const {
+  if (reply_.seat == nullptr) return idle_.last_moved() + context_.idle_timeout + kClientPatience;
+  return reply_.seat->end_of_wait(idle_.last_moved(), context_.idle_timeout);
 }
 
 bool WebSocket::park(parked::Connection& state, int& socket) {
@@ -72,7 +79,8 @@ Task<Ending> WebSocket::carry() {
     std::string_view unread = application_.input.view();
     std::string frames(is_searched_ ? "" : std::exchange(unread, {}));
     const Instant began = Clock::now();
-    const bool is_clean = masker_.mask(unread, frames);
+    const bool may_leave_input = is_held();
+    const bool is_clean = masker_.mask(unread, frames, may_leave_input);
     const Duration worked = Clock::now() - began;
     const size_t taken = application_.input.view().size() - unread.size();
     application_.input.consume(taken);
@@ -94,20 +102,22 @@ Task<Ending> WebSocket::carry() {
 
     const bool was_between_messages = !is_searched_ || masker_.is_between_messages();
     awaits_input_ = true;
-    Instant deadline = Clock::now() + context_.idle_timeout;
-    while (true) {
-      if (upstream.run() > 0) deadline = Clock::now() + context_.idle_timeout;
+    idle_.note_movement(Clock::now());
+    while (is_held() || !may_leave_input) {
+      const Instant now = Clock::now();
+      if (upstream.run() > 0) idle_.note_movement(now);
+      idle_.look(now, client_, application_);
       // If the application takes no more, its last frames may still be there.
       if (upstream.state() == Pump::State::sender_failed) co_return Ending::broken;
-      if (context_.conditions.closing() || Clock::now() >= deadline) co_return Ending::idle;
-      const bool is_held = was_between_messages && is_held_ != nullptr && *is_held_;
-      const Io result = is_held || application_.must_give_way() ? Io::blocked : application_.try_receive();
+      if (context_.conditions.closing() || now >= idle_deadline()) co_return Ending::idle;
+      const bool rests = was_between_messages && is_held();
+      const Io result = rests || application_.must_give_way() ? Io::blocked : application_.try_receive();
       if (result == Io::done) break;
       if (result != Io::blocked) co_return result == Io::closed ? Ending::finished : Ending::answer_cut;
-      co_await fiber_.wait(Clock::now() + 1s);
+      co_await fiber_.wait(now + 1s);
     }
     awaits_input_ = false;
-    if (was_between_messages) message_began_ = Clock::now();
+    last_read_ = Clock::now();
   }
 }
 

@@ -3,6 +3,7 @@
 
 #include "proxy/hiding/frame_masker.hpp"
 #include "proxy/request/reply.hpp"
+#include "proxy/tcp/idle_clock.hpp"
 #include "proxy/worker/decoder_memory.hpp"
 #include "proxy/worker/seat.hpp"
 
@@ -29,6 +30,8 @@ class WebSocket {
 
  private:
   [[nodiscard]] bool is_between_messages() const;
+  [[nodiscard]] bool is_held() const { return is_held_ != nullptr && *is_held_; }
+  [[nodiscard]] Instant idle_deadline() const;
 
   Context& context_;
   Fiber& fiber_;
@@ -44,7 +47,8 @@ class WebSocket {
   bool is_searched_;
   bool awaits_input_ = false;
   const bool* is_held_ = nullptr;
-  Instant message_began_;
+  Instant last_read_;
+  IdleClock idle_;
 };
 
 }  // namespace seawall::proxy

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include "proxy/parked.pb.h"
+#include "proxy/request/arrival.hpp"
 #include "proxy/tcp/proxy_header.hpp"
 #include "proxy/tcp/pump.hpp"
 
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kLastWords = 2s;
 /// A drain that is closing takes this for a gap between messages.
 constexpr Duration kLull = 5s;
+/// A client that has closed its side is taken to wait for an answer, until the link has been silent so long.
+constexpr Duration kLongestWaitForAnswer = 20s;
 
 /// `in` is the pump from that end, and `out` the one towards it. A pump that is held up does not look at its
 /// sender, so the end is asked too, unless it may have closed in answer to our close.
@@ -30,7 +33,6 @@ Passthrough::Passthrough(Context& context, std::shared_ptr<Service> service, con
       context_(context),
       client_port_(client.port),
       is_exempt_(is_exempt),
-      predates_drain_(!context.conditions.draining()),
       route_(absl::HashOf(service_->name)),
       client_(std::move(transport), nullptr),
       task_(run(inherited != nullptr ? resume(*inherited, std::move(application)) : serve(), ended)) {
@@ -48,14 +50,22 @@ void Passthrough::review(Instant now) {
   fiber_.wake();
 }
 
-// Like an endless answer, it may always have bytes on their way.
-bool Passthrough::holds_drain() {
-  return is_held_up_ && (predates_drain_ || context_.conditions.closing());
+bool Passthrough::is_open() const {
+  return application_ != nullptr && !client_.is_closing() && !application_->is_closing();
+}
+
+// An open link may always have bytes on their way. A half-closed one cannot be handed over, and may never end.
+Work Passthrough::work(Instant begun_before) {
+  using enum Work::Kind;
+  if (began_ >= begun_before) return {};
+  if (application_ == nullptr || is_held_up_ || idle_.owes_bytes())
+    return {is_stalled() ? none : is_open() ? backlog : transfer};
+  const Duration patience = application_->is_closing() ? kGrace : kLongestWaitForAnswer;
+  return {Clock::now() - idle_.last_moved() < patience && !is_open() ? transfer : none};
 }
 
 ClientConnection::Rest Passthrough::rest() {
-  const bool is_open = application_ != nullptr && !client_.is_closing() && !application_->is_closing();
-  return is_open ? Rest::at_rest : Rest::busy;
+  return is_open() ? Rest::at_rest : work(Fiber::kNever) ? Rest::busy : Rest::endless;
 }
 
 bool Passthrough::park(parked::Connection& state, int& socket) {
@@ -169,11 +179,16 @@ void Passthrough::watch_buffers(Stream& application) {
   }
 }
 
+Instant Passthrough::idle_deadline(Duration timeout) const {
+  if (!context_.conditions.closing()) return seat_.end_of_wait(idle_.last_moved(), timeout);
+  return idle_.last_moved() + std::min(idle_.owes_bytes() ? kClientPatience : kLull, timeout);
+}
+
 Task<Ending> Passthrough::carry(Stream& application) {
   const Duration idle_timeout = from_seconds(service_->passthrough->idle_timeout_s());
   Pump up(client_, application);
   Pump down(application, client_);
-  Instant last_moved = Clock::now();
+  idle_.note_movement(Clock::now());
   std::optional<Instant> broke;
   while (!banned_) {
     if (is_held_ && rest() == Rest::at_rest) {
@@ -187,7 +202,8 @@ Task<Ending> Passthrough::carry(Stream& application) {
     const Instant now = Clock::now();
     is_held_up_ = !client_.input.empty() || !application.input.empty();
     if (!is_exempt_) watch_buffers(application);
-    if (received + sent > 0) last_moved = now;
+    if (received + sent > 0) idle_.note_movement(now);
+    idle_.look(now, client_, application);
     if (up.state() == Pump::State::finished && down.state() == Pump::State::finished)
       co_return Ending::finished;
     if (now >= cut_at_) co_return Ending::broken;
@@ -202,10 +218,9 @@ Task<Ending> Passthrough::carry(Stream& application) {
       co_await fiber_.wait(now);  // acknowledgements raise no event
       continue;
     }
-    const Instant deadline =
-        last_moved + (context_.conditions.closing() ? std::min(kLull, idle_timeout) : idle_timeout);
+    const Instant deadline = idle_deadline(idle_timeout);
     if (now >= deadline) co_return Ending::idle;
-    co_await fiber_.wait(deadline);
+    co_await fiber_.wait(std::min(deadline, idle_.next_look()));
   }
   co_return Ending::banned;
 }

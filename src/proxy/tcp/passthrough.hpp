@@ -5,6 +5,7 @@
 // whatever else ends the connection, the death of this process included, resets both ends.
 #pragma once
 
+#include "proxy/tcp/idle_clock.hpp"
 #include "proxy/worker/context.hpp"
 #include "proxy/worker/seat.hpp"
 
@@ -17,11 +18,12 @@ class Passthrough final : public ClientConnection {
               std::unique_ptr<Transport> transport, Seat& seat, std::vector<Seat*>& ended,
               const parked::Connection* inherited = nullptr, UniqueFd application = {});
 
+  Stream& client() override { return client_; }
   /// It is ignored. No point loses nothing, and the service has a cap and fairness of its own.
   void evict(bool /*must_hurry*/) override {}
   void review(Instant now) override;
   [[nodiscard]] bool is_idle() const override { return false; }
-  [[nodiscard]] bool holds_drain() override;
+  [[nodiscard]] Work work(Instant begun_before) override;
   [[nodiscard]] Rest rest() override;
   [[nodiscard]] bool park(parked::Connection& state, int& socket) override;
 
@@ -33,17 +35,19 @@ class Passthrough final : public ClientConnection {
   Task<> deliver_rest();
   Ending refuse(Refusal refusal, Served served);
   Task<Ending> carry(Stream& application);
+  [[nodiscard]] bool is_open() const;
+  [[nodiscard]] Instant idle_deadline(Duration timeout) const;
   /// Counts both ends' buffers against its source, until they are empty.
   void watch_buffers(Stream& application);
 
   Context& context_;
   std::uint16_t client_port_;
   bool is_exempt_;
-  bool predates_drain_;
   bool is_held_up_ = false;  // an end has yet to take what the other has sent
   std::uint64_t route_;      // one for the whole service
   Instant cut_at_ = Fiber::kNever;
   Instant began_ = Clock::now();
+  IdleClock idle_;
   std::optional<Refusal> refusal_;
   std::uint64_t sent_bytes_ = 0;
   Stream client_;

@@ -71,6 +71,7 @@ struct Context {
   AccessLog access_log;
   Counters counters;
   wire::Conditions conditions;
+  bool is_refusing = false;  ///< The process is about to end, so no request may begin to run.
   Duration idle_timeout{};
   Duration application_timeout{};
   Usage usage;

@@ -37,12 +37,13 @@ Guest::Guest(Context& context, std::shared_ptr<Service> service, std::unique_ptr
   task_.start();
 }
 
-bool Guest::holds_drain(const wire::Conditions& conditions) {
-  return (predates_drain_ || conditions.closing()) && exchange_ != nullptr && exchange_->holds_drain();
+void Guest::evict(bool /*must_hurry*/) {
+  home_.abort();
+  fiber_.wake();
 }
 
-bool Guest::is_endless() {
-  return exchange_ != nullptr && !exchange_->holds_drain();
+Work Guest::work(Instant begun_before) {
+  return exchange_ != nullptr ? exchange_->work(begun_before) : Work{Work::Kind::transfer};
 }
 
 Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,

@@ -3,6 +3,7 @@
 
 #include "proxy/http/request.hpp"
 #include "proxy/worker/context.hpp"
+#include "proxy/worker/work.hpp"
 
 namespace seawall::proxy {
 
@@ -15,10 +16,10 @@ class Guest {
         const detour::wire::Opening& opening, std::vector<const Guest*>& ended);
 
   Fiber& fiber() { return fiber_; }
-  /// As for a client's connection.
-  [[nodiscard]] bool holds_drain(const wire::Conditions& conditions);
-  /// Whether all that is left of it is an answer that has no end.
-  [[nodiscard]] bool is_endless();
+  /// As for a client's connection, as are the next two.
+  void evict(bool must_hurry);
+  [[nodiscard]] Work work(Instant begun_before);
+  [[nodiscard]] bool predates_drain() const { return predates_drain_; }
 
  private:
   Task<> run(Context& context, std::shared_ptr<Service> service, detour::wire::Opening opening,

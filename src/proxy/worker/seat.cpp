@@ -1,5 +1,8 @@
 #include "proxy/worker/seat.hpp"
 
+#include "proxy/io/stream.hpp"
+#include "proxy/request/arrival.hpp"
+
 namespace seawall::proxy {
 
 ClientConnection::ClientConnection(std::shared_ptr<Service> service, const IpAddress& client_address,
@@ -12,6 +15,11 @@ ClientConnection::ClientConnection(std::shared_ptr<Service> service, const IpAdd
 void ClientConnection::ban() {
   banned_ = true;
   fiber_.wake();
+}
+
+bool ClientConnection::is_stalled() {
+  const std::optional<Instant> since = client().stalled_since();
+  return since && Clock::now() >= seat_.end_of_wait(*since, kClientPatience);
 }
 
 void ClientConnection::set_held(bool is_held) {

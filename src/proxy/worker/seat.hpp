@@ -1,16 +1,19 @@
 // What a Server knows of a client's connection, whatever is spoken on it.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "base/address.hpp"
 #include "proxy/io/task.hpp"
 #include "proxy/parked.hpp"
+#include "proxy/worker/work.hpp"
 
 namespace seawall::proxy {
 
 struct Seat;
 struct Service;
+class Stream;
 
 class ClientConnection {
  public:
@@ -19,6 +22,7 @@ class ClientConnection {
   virtual ~ClientConnection() = default;
 
   Fiber& fiber() { return fiber_; }
+  virtual Stream& client() = 0;
   [[nodiscard]] const IpAddress& client_address() const { return client_address_; }
   [[nodiscard]] const Service& service() const { return *service_; }
   /// Ends the connection as soon as no request is in flight.
@@ -34,9 +38,10 @@ class ClientConnection {
   [[nodiscard]] virtual bool is_idle() const = 0;
   /// Whether service() only stands for its endpoint, since the client has yet to name one.
   [[nodiscard]] virtual bool awaits_name() const { return false; }
-  /// Whether a request has yet to arrive or be answered, or its client has yet to take the answer. One that
-  /// came during the drain counts only in the last stage, or a lone gateway would never get there.
-  [[nodiscard]] virtual bool holds_drain() = 0;
+  /// Whether its client has taken none of the bytes that wait for it, for longer than a client may.
+  [[nodiscard]] bool is_stalled();
+  /// The gravest that its end would cut now. Later requests do not count.
+  [[nodiscard]] virtual Work work(Instant begun_before) = 0;
 
   /// How it stands for a hand-over to another process.
   enum class Rest : std::uint8_t {
@@ -70,11 +75,17 @@ class ClientConnection {
 /// Where a shard keeps one connection. Seats lie side by side, so a sweep touches no idle connection's
 /// memory.
 struct Seat {
+  /// When a wait for its client ends.
+  [[nodiscard]] Instant end_of_wait(Instant since, Duration patience) const {
+    return std::max(since + patience, spared_until);
+  }
+
   Instant deadline = Fiber::kNever;
   Instant review_at = Fiber::kNever;
   Instant spared_until;  ///< Its client may be out of hearing, so it is not closed as idle before then.
   std::uint64_t number = 0;
   bool is_exempt = false;  ///< From a ban of the network that it is in.
+  bool predates_drain = true;
   std::unique_ptr<ClientConnection> connection;
 };
 

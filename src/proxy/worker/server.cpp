@@ -187,6 +187,7 @@ void Server::set_conditions(wire::Conditions conditions) {
   const wire::Conditions& now = context_.conditions;
   const wire::Conditions before = std::exchange(context_.conditions, std::move(conditions));
   apply_conditions();
+  if (now.draining() != before.draining() || now.closing() != before.closing()) drain_stage_since_ = Clock::now();
   if (now.draining() != before.draining() || now.closing() != before.closing() ||
       now.crowded() != before.crowded())
     wake_connections();
@@ -230,6 +231,7 @@ void Server::adopt(std::uint64_t number, const std::string& service, const Endpo
   free_seats_.pop_back();
   seat.number = number;
   seat.is_exempt = is_exempt;
+  seat.predates_drain = !context_.conditions.draining();
   if (VirtualHosts::Slot& slot = services_.at(service); slot->passthrough) {
     seat.connection = std::make_unique<Passthrough>(context_, slot, client, is_exempt, std::move(transport),
                                                     seat, ended_, inherited, std::move(application));
@@ -284,12 +286,8 @@ void Server::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wir
 }
 
 void Server::sweep(Instant now) {
-  const bool is_draining = context_.conditions.draining();
-  is_transferring_ = false;
-  for (const auto& [key, guest] : guests_) {
-    is_transferring_ |= is_draining && guest->holds_drain(context_.conditions);
-    guest->fiber().wake_if_due(now);
-  }
+  sweep_for_drain(now);
+  for (const auto& [key, guest] : guests_) guest->fiber().wake_if_due(now);
   for (const Seat& seat : seats_) {
     if (!seat.connection) continue;
     for (const auto& [length, sources] : newly_banned_) {
@@ -300,7 +298,6 @@ void Server::sweep(Instant now) {
     if (!newly_evicted_.empty() && newly_evicted_.contains(seat.number))
       seat.connection->evict(newly_evicted_[seat.number]);
     if (now >= seat.review_at) seat.connection->review(now);
-    if (is_draining && !is_transferring_) is_transferring_ = seat.connection->holds_drain();
     if (now >= seat.deadline) seat.connection->fiber().wake_if_due(now);
   }
   newly_banned_.clear();

@@ -68,23 +68,39 @@ class Server {
 
   // For a hand-over, in holding.cpp.
 
+  /// Speaks for a connection's transport.
+  using CanPark = std::function<bool(std::uint64_t number)>;
+
+  void note_present_work();
+  /// The gravest that is left of it.
+  [[nodiscard]] Work noted_work(const CanPark& can_park);
   /// While it holds, no connection begins a request, and it takes no guest. Its end also frees inherited
   /// connections.
   void set_holding(bool is_holding);
-  /// Whether nothing is left that is worth waiting for. `can_park` speaks for a connection's transport.
-  [[nodiscard]] bool is_settled(const std::function<bool(std::uint64_t number)>& can_park);
+  /// While it refuses, each request that has yet to ask for its admission gets 503.
+  void set_refusing(bool is_refusing) { context_.is_refusing = is_refusing; }
+  /// Something that is worth waiting for, and one that may not be cut if there is any.
+  [[nodiscard]] Work unsettled_work(const CanPark& can_park);
+  [[nodiscard]] bool is_settled(const CanPark& can_park) { return !unsettled_work(can_park); }
   /// Gives away the connections that are at rest, each with its application's socket or -1. The loop must
   /// never run again.
   void park(const std::function<void(std::uint64_t number, parked::Connection&, int socket)>& take);
 
   [[nodiscard]] bool is_closing() const { return context_.conditions.closing(); }
   [[nodiscard]] size_t connections() const { return seats_.size() - free_seats_.size(); }
-  /// Whether anything held a drain at the last sweep. See ClientConnection::holds_drain().
-  [[nodiscard]] bool is_transferring() const { return is_transferring_; }
+  /// Whether anything held a drain at the last sweep, and whether that was an outcome.
+  [[nodiscard]] bool is_transferring() const { return drain_work_ != Work::Kind::none; }
+  [[nodiscard]] bool awaits_outcome() const { return drain_work_ == Work::Kind::outcome; }
   /// The counts since the last call.
   Counters take_counters() { return std::exchange(context_.counters, {}); }
 
  private:
+  struct Noted {
+    const Seat* seat;
+    std::uint64_t number;
+    std::optional<std::uint64_t> taken_bytes;  // by its client, at first
+  };
+
   void take_turn();
   void wake_decided();
   std::shared_ptr<Service> make_service(const wire::Service& declared, size_t most_connections);
@@ -97,6 +113,7 @@ class Server {
   void wake_some_connections();
   void receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening);
   void sweep(Instant now);
+  void sweep_for_drain(Instant now);  // in draining.cpp
   void finish_turn();
 
   Loop& loop_;
@@ -116,7 +133,10 @@ class Server {
   std::map<int, absl::flat_hash_set<Prefix>> newly_banned_;  // by length
   absl::flat_hash_map<std::uint64_t, bool> newly_evicted_;   // whether each must hurry
   Instant next_lag_told_;
-  bool is_transferring_ = false;
+  std::vector<Noted> noted_;
+  Instant noted_at_;
+  Instant drain_stage_since_;
+  Work::Kind drain_work_ = Work::Kind::none;
   bool is_holding_ = false;
   bool turn_is_coming_ = false;
   Timer sweeper_;

@@ -1,0 +1,30 @@
+// What a restart or a drain would cut of an exchange.
+#include "ledger/request.hpp"
+#include "proxy/request/exchange.hpp"
+
+namespace seawall::proxy {
+
+/// Any gRPC call may be a stream. One that is younger is taken to have an end.
+constexpr Duration kLongestCall = 5s;
+
+bool Exchange::holds_claim() const {
+  if (!keyed_ || !ticket_) return false;
+  if (relay_ != nullptr) return !relay_->has_reported();
+  const Verdict* verdict = ticket_->verdict();
+  if (verdict == nullptr || verdict->kind == Verdict::Kind::forward) return true;
+  return verdict->kind == Verdict::Kind::detour && reply_.sent_bytes() <= ledger::kMaxAnswerBytes;
+}
+
+Work Exchange::work(Instant begun_before) {
+  using enum Work::Kind;
+  if (request_.began() >= begun_before) return {};
+  if (reply_.websocket != nullptr) return {reply_.is_blocked() ? backlog : none};
+  if (holds_claim()) return {reply_.is_blocked() || !request_.is_whole() ? claimed_transfer : outcome, key_};
+  if (asked_ != Instant() && phase() == Phase::waiting && !is_safe_method(request_.head().method))
+    return {outcome};
+  if (reply_.is_blocked() || (is_call_ && Clock::now() - request_.began() < kLongestCall)) return {transfer};
+  if (request_.is_stream() && !request_.is_whole()) return {};
+  return {keyed_ || phase() != Phase::streaming || !reply_.is_endless() ? transfer : none};
+}
+
+}  // namespace seawall::proxy

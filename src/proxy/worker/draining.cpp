@@ -1,0 +1,33 @@
+// What a shard's drain waits for.
+#include "proxy/request/arrival.hpp"
+#include "proxy/worker/server.hpp"
+
+namespace seawall::proxy {
+
+/// For the supervisor to hear of a request, before it may end a drain.
+constexpr Duration kTimeToReport = 1s;
+
+// What came during the drain counts only in the last stage, or a lone gateway would never get there. That
+// stage lasts for as long as an outcome is awaited, so at its usual end no further request may run.
+void Server::sweep_for_drain(Instant now) {
+  using enum Work::Kind;
+  drain_work_ = none;
+  if (!context_.conditions.draining()) return;
+  const Duration overtime = now - drain_stage_since_ - context_.application_timeout;
+  context_.is_refusing |= is_closing() && overtime >= -kTimeToReport;
+  const auto kind_of = [&](auto& carrier, bool predates_drain) {
+    const Work work = predates_drain || is_closing() ? carrier.work(Fiber::kNever) : Work();
+    if (work.may_be_cut()) return work.kind;
+    if (!is_closing()) return std::max(transfer, carrier.work(drain_stage_since_).kind);
+    // Without its client, an upload frees its key, and a response is read to its end and stored.
+    if (work.kind == claimed_transfer && overtime >= kClientPatience) carrier.evict(true);
+    return outcome;
+  };
+  for (const auto& [key, guest] : guests_)
+    drain_work_ = std::max(drain_work_, kind_of(*guest, guest->predates_drain()));
+  for (const Seat& seat : seats_) {
+    if (seat.connection) drain_work_ = std::max(drain_work_, kind_of(*seat.connection, seat.predates_drain));
+  }
+}
+
+}  // namespace seawall::proxy
