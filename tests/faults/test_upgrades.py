@@ -17,10 +17,11 @@ from rig.network import link
 from rig.shell import BIN, background, now, require, sh, together, until
 
 RELEASED = Path(__file__).parent / "released"
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
 PAID = [f"paid-{n}" for n in range(100)]
 LOST = [f"lost-{n}" for n in range(10)]
 BLOCKED = "100.80.0.77"
+BLOCKED_PATH = "/v1/tokens"
 
 
 def make_mesh():
@@ -31,21 +32,30 @@ def rules_in(backup):
     return sorted(line for line in Path(backup).read_text().splitlines() if "100.8" in line)
 
 
+def leave_unread_for_a_while(mesh):
+    """A gateway that has told other nodes of such a request notes its run in `settled-runs` as it stops."""
+    require(mesh.client_of("a1").ask_once("/pay?delay=4").status == 200, "the slow request failed")
+
+
 def record():
     mesh = make_mesh().up()
     answers = mesh.pay(PAID)
     require(all(answer.status == 200 for answer in answers), "a payment failed")
     Path("answers.json").write_text(json.dumps([answer.body.decode() for answer in answers]))
     mesh.lose(LOST)
+    leave_unread_for_a_while(mesh)
+    mesh.router.flood(200, 10, 8).wait()
+    time.sleep(70)  # until the attack is over
+    Path("attack.json").write_text(mesh.must("--json attacks 1"))
     Path("feed.txt").write_text("".join(f"100.81.{n}.0/24\n" for n in range(0, 200, 2)))
     for words in (f"rules add drop {BLOCKED}", "rules sync feed feed.txt drop", "rules add --list protected allow 100.82.0.0/24",
-                  "drain s2", "steering mode advise", "rules backup rules.txt", "steering export plan.json"):
+                  f"rules add drop requests path {BLOCKED_PATH}", "drain s2", "steering mode advise", "rules backup rules.txt", "steering export plan.json"):
         mesh.must(words)
     time.sleep(8)
     for name in reversed(mesh.nodes()):
         mesh.stop(name)
     version = mesh.must("--version").split()[1]
-    sh(f"tar --sparse -cJf {RELEASED}/{version}.tar.xz profiles state-* answers.json rules.txt plan.json")
+    sh(f"tar --sparse -cJf {RELEASED}/{version}.tar.xz profiles state-* answers.json attack.json rules.txt plan.json")
 
 
 def measure_downtime():
@@ -97,13 +107,15 @@ def test_the_disks_of_a_release_open_whole(version):
     sh(f"tar -xf {RELEASED}/{version}.tar.xz")
     mesh.up()
 
-    # These were paid without a credential, and no release up to 0.3.0 recorded an address.
+    # Up to 0.3.0 these were paid without a credential, and no address was recorded.
+    was_anonymous = version in VERSIONS[:3]
     assert {answer.label for answer in mesh.pay(PAID, headers=ANONYMOUS)} == {"409 key_in_use"}
-    mesh.extra = '[gateway.service.payments]\ncredential_headers = "Idempotency-Key"\n'
-    mesh.init()
-    mesh.reload()
-    mesh.await_service()
-    repeats = mesh.pay(PAID, headers=ANONYMOUS)
+    if was_anonymous:
+        mesh.extra = '[gateway.service.payments]\ncredential_headers = "Idempotency-Key"\n'
+        mesh.init()
+        mesh.reload()
+        mesh.await_service()
+    repeats = mesh.pay(PAID, headers=ANONYMOUS if was_anonymous else ())
     if version == "0.1.0":  # its answers do not record who asked
         assert {answer.status for answer in repeats} == {409}
     else:
@@ -118,6 +130,24 @@ def test_the_disks_of_a_release_open_whole(version):
     assert len(rules_in("now.txt")) == 102 and rules_in("now.txt") == rules_in("rules.txt")
     assert mesh.client(BLOCKED).ask(timeout=2).status == 0
     assert until(lambda: steering_of(mesh) == ("advise", ["s2"]), 10)
+
+
+@pytest.mark.parametrize("version", VERSIONS[3:])
+def test_the_attack_reports_request_rules_and_settled_runs_of_a_release_open_whole(version):
+    mesh = make_mesh()
+    sh(f"tar -xf {RELEASED}/{version}.tar.xz")
+    report, settled = json.loads(Path("attack.json").read_text()), Path("state-a1/settled-runs").read_text().split()
+    mesh.init()
+    mesh.start("a1")
+    assert until(lambda: BLOCKED_PATH in json.dumps(mesh.local("a1", "/v1/request-rules")), 20), "with no controller, it lacks its request rule"
+    mesh.router.start()
+    mesh.start(*(name for name in mesh.nodes() if name != "a1"))
+    mesh.await_service()
+    assert mesh.json("attacks 1").items() >= report.items()
+    assert mesh.ask(BLOCKED_PATH).label == "403 blocked"
+    leave_unread_for_a_while(mesh)
+    mesh.stop("a1")
+    assert Path("state-a1/settled-runs").read_text().split()[:-1] == settled
 
 
 @pytest.mark.parametrize("version", VERSIONS)
