@@ -50,6 +50,8 @@ std::vector<std::string> environment_with(const std::vector<std::string>& extra)
                                         const std::vector<char*>& argv, const std::vector<char*>& envp,
                                         const UniqueFd& output) {
   ::prctl(PR_SET_PDEATHSIG, command.parent_death_signal);
+  // `systemctl kill` sends these to every process of a unit. Only its daemon asks for them.
+  for (const int number : {SIGHUP, SIGUSR2}) std::signal(number, SIG_IGN);
   sigset_t none;
   sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);

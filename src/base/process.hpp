@@ -21,7 +21,7 @@ struct Command {
   std::function<void()> before_exec;     ///< Runs in the child, which shares this memory: only system calls.
 };
 
-/// A running child, which is killed and reaped when this goes.
+/// A running child, which is killed and reaped when this goes. It starts with SIGHUP and SIGUSR2 ignored.
 class Process {
  public:
   /// Throws if the program cannot be found.

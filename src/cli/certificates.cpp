@@ -26,7 +26,9 @@ Table describe_certificates(const Json& mesh) {
   for (const auto& [service, serials] : services) {
     for (const auto& [serial, served] : serials) {
       const std::time_t expiry = served.certificate.at("expires_unix_s");
+      const std::string flaw = served.certificate.value("flaw", "");
       const char* trouble = expiry < std::time(nullptr)        ? "EXPIRED"
+                            : !flaw.empty()                    ? flaw.c_str()
                             : served.certificate.at("overdue") ? "overdue for renewal"
                             : serials.size() > 1               ? "not at all gateways"
                                                                : nullptr;

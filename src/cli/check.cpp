@@ -6,6 +6,7 @@
 #include "cli/check_ledger.hpp"
 #include "cli/commands.hpp"
 #include "filter/preflight.hpp"
+#include "gateway/supervisor/certificate_flaws.hpp"
 #include "gateway/supervisor/resolver.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "identity/profile.hpp"
@@ -40,16 +41,15 @@ Finding check_installed(const std::string& program, const std::string& package) 
 Finding check_service(const identity::Profile& profile, const config::Service& service) {
   std::optional<proxy::Validity> validity;
   std::optional<std::time_t> list_due;
+  std::string flaw;
   try {
-    const auto loaded = gateway::load_service(profile.mesh, service, profile.folder);
-    if (service.tls)
-      validity = proxy::validity_of(proxy::read_certified_keys(loaded.certificate(), loaded.key()));
+    gateway::TlsContexts contexts;
+    const auto loaded = gateway::load_service(profile.mesh, service, profile.folder, contexts);
     list_due = proxy::first_update(proxy::read_revocation_lists(loaded.client_ca(), "the CA file"));
-    for (const std::string& host : service.hosts) {
-      if (!service.tls || proxy::cover(proxy::read_certified_keys(loaded.certificate(), loaded.key()), host))
-        continue;
-      return {Level::error, service.name, fmt::format("its certificate is not for {}", host),
-              fmt::format("replace {}, or take the name out of hosts", service.tls->certificate.string())};
+    if (service.tls) {
+      const auto keys = proxy::read_certified_keys(loaded.certificate(), loaded.key());
+      validity = proxy::validity_of(keys);
+      flaw = gateway::CertificateFlaws(keys, loaded).first();
     }
   } catch (const Error& error) {
     return {Level::error, service.name, error.what(), "install the PEM files that mesh.toml names"};
@@ -59,7 +59,7 @@ Finding check_service(const identity::Profile& profile, const config::Service& s
   if (!validity) return {Level::ok, service.name, "it is served as plain HTTP"};
   const std::chrono::seconds left(validity->expiry - std::time(nullptr));
   const std::string remedy = fmt::format("replace {}, and reload", service.tls->certificate.string());
-  if (left < 0s) return {Level::error, service.name, "its certificate has expired, or an issuer's", remedy};
+  if (!flaw.empty()) return {Level::error, service.name, "its certificate " + flaw, remedy};
   if (list_due && *list_due < std::time(nullptr)) {
     return {Level::warning, service.name, "a revocation list is out of date, though still enforced",
             fmt::format("put the newest in {}, and reload",

@@ -32,7 +32,8 @@ http::Json restart(Context& context, const std::string& site) {
     if (const std::string failure = part.at("handover_error"); !failure.empty())
       throw Error("{} has not restarted: {}. See its log", site, failure);
     // A gateway that waits for its requests sets its own limits.
-    if (!is_site && part.at("run") == predecessor && part.at("handing_over")) limit = Clock::now() + kPatience;
+    if (!is_site && part.at("run") == predecessor && part.at("handing_over"))
+      limit = Clock::now() + kPatience;
     if (part.at("run") != predecessor && part.value("may_announce", true) &&
         !part.at("handing_over").get<bool>())
       return status;

@@ -69,11 +69,11 @@ class Dataplane {
   ~Dataplane();
 
   /// Attaches to every neighbour's interface, in the driver if it can and otherwise in generic mode. It
-  /// replaces an earlier Seawall filter, and throws Error if some other program is there.
+  /// replaces an earlier Seawall filter, and leaves alone an interface with some other program.
   void attach();
   /// Leaves alone an interface that a successor has taken.
   void detach();
-  /// The neighbours whose interface has lost the filter since attach(), and cannot get it back for now.
+  /// The neighbours whose interface lacks the filter after attach(), and cannot get it for now.
   [[nodiscard]] std::set<std::string> unfiltered() const;
   /// Any thread may ask.
   [[nodiscard]] std::optional<Speaker> speaker_of(LinkIndex link) const;

@@ -1,15 +1,12 @@
 #include "mesh/udp_mesh.hpp"
 
 namespace seawall::mesh {
-namespace {
 
 /// A site takes any port, so that its successor can start beside it.
 Endpoint local_endpoint(const identity::Profile& profile) {
   const config::Member& self = *profile.mesh.find_member(config::node_id(profile.self.name));
   return {self.address, self.role == config::Role::site ? std::uint16_t{0} : profile.mesh.ports.mesh};
 }
-
-}  // namespace
 
 UdpMesh::UdpMesh(Loop& loop, const identity::Profile& profile)
     : sockets_(local_endpoint(profile)),

@@ -7,6 +7,8 @@
 
 namespace seawall::mesh {
 
+Endpoint local_endpoint(const identity::Profile& profile);
+
 class UdpMesh final : public Lanes {
  public:
   UdpMesh(Loop& loop, const identity::Profile& profile);

@@ -14,6 +14,7 @@
 #include "identity/aead.hpp"
 #include "mesh/udp_mesh.hpp"
 #include "node/api_relay.hpp"
+#include "node/restart_check.hpp"
 
 namespace seawall::node {
 namespace {
@@ -44,11 +45,6 @@ void require_own(const Path& folder) {
   }
 }
 
-std::uint16_t loopback_port(const config::Ports& ports, Role role) {
-  if (role == Role::site) return ports.site_http;
-  return role == Role::gateway ? ports.gateway_http : ports.controller_http;
-}
-
 }  // namespace
 
 std::string_view version() {
@@ -76,6 +72,7 @@ class Node::Parts {
     add_need("a restart, since it is stopping", [this] { return !stopping_; });
     add_need("a reload that succeeds", [this] { return !is_half_reloaded_; });
     std::signal(SIGPIPE, SIG_IGN);
+    if (role == Role::controller) std::signal(SIGUSR2, SIG_IGN);  // which restarts the other roles
     wait_for_signal();
   }
 
@@ -101,6 +98,16 @@ class Node::Parts {
     });
   }
 
+  void check(identity::Profile& fresh) {
+    std::swap(profile, fresh);
+    const absl::Cleanup put_back = [&] { std::swap(profile, fresh); };
+    try {
+      for (const auto& check : reload_checks) check();
+    } catch (const Error& refusal) {
+      throw InputError("keeping the present config: {}", refusal.what());
+    }
+  }
+
   Loop loop{1};
   Directories directories;
   identity::Profile profile;
@@ -115,13 +122,26 @@ class Node::Parts {
   std::map<std::string, std::function<http::Json()>> status_sections;
   std::vector<std::function<void(Metrics&)>> collectors;
   std::vector<std::function<std::vector<std::string>()>> needs;
+  Preparation prepare = [](const auto&, const auto& done) { done(""); };
   std::vector<std::function<void()>> reload_checks;
   std::vector<std::function<void()>> reload_handlers;
   std::vector<std::function<void(std::function<void()>)>> shutdown_handlers;
 
  private:
+  /// It serves only metrics and status, so the node does its job without it.
+  void listen_on_loopback() {
+    try {
+      if (const auto port = loopback_port(profile)) server.listen_on_loopback(port);
+      lacks_port_ = false;
+    } catch (const Error& error) {
+      if (!std::exchange(lacks_port_, true)) spdlog::error("{}", error.what());
+      port_retry_.set(Clock::now() + 1s);
+    }
+  }
+
   void listen(Role role) {
-    if (const auto port = loopback_port(profile.mesh.ports, role)) server.listen_on_loopback(port);
+    listen_on_loopback();
+    add_need(fmt::format("its port {} on loopback", loopback_port(profile)), [this] { return !lacks_port_; });
     server.listen_on_socket(directories.runtime / kApiSocket);
     if (role == Role::controller) server.listen_with_tls({self().address, profile.mesh.ports.api}, profile);
   }
@@ -183,17 +203,7 @@ class Node::Parts {
     });
   }
 
-  void check(identity::Profile& fresh) {
-    std::swap(profile, fresh);
-    const absl::Cleanup put_back = [&] { std::swap(profile, fresh); };
-    try {
-      for (const auto& check : reload_checks) check();
-    } catch (const Error& refusal) {
-      throw InputError("keeping the present config: {}", refusal.what());
-    }
-  }
-
-  identity::Profile load_checked() {
+  [[nodiscard]] identity::Profile load_fresh() const {
     identity::Profile fresh = load_profile(profile.self.role, directories.config, profile.is_standby);
     const config::Member* member = fresh.mesh.find_member(self().id);
     if (fresh.self.name != profile.self.name || member->address != self().address ||
@@ -204,7 +214,6 @@ class Node::Parts {
       throw InputError(
           "this profile is of another mesh; run `seawall init` with the --out that it had before");
     }
-    check(fresh);
     return fresh;
   }
 
@@ -221,25 +230,41 @@ class Node::Parts {
     return !removed.empty();
   }
 
-  /// Reloads that are asked for during a notice end with it.
+  /// One that is asked for during another waits until the files are next read.
   void begin_reload(http::Respond respond) {
-    reloaders_.push_back(std::move(respond));
-    if (reloaders_.size() == 1) reload(false);
+    next_reloaders_.push_back(std::move(respond));
+    if (reloaders_.empty()) reload(false);
   }
 
   void reload(bool after_notice) {
-    http::Response response;
+    std::ranges::move(std::exchange(next_reloaders_, {}), back_inserter(reloaders_));
+    try_step_of_reload([&] {
+      const auto fresh = std::make_shared<identity::Profile>(load_fresh());
+      prepare(*fresh, [this, fresh, after_notice](const std::string& error) {
+        try_step_of_reload([&] {
+          if (!error.empty()) throw InputError("keeping the present config: {}", error);
+          check(*fresh);
+          if (!after_notice && give_notice(fresh->mesh)) return notice_.set(Clock::now() + kNotice);
+          apply(std::move(*fresh));
+          end_reload(http::Response::json({{"node", profile.self.name}, {"config", profile.fingerprint}}));
+        });
+      });
+    });
+  }
+
+  void try_step_of_reload(const std::function<void()>& step) {
     try {
-      identity::Profile fresh = load_checked();
-      if (!after_notice && give_notice(fresh.mesh)) return notice_.set(Clock::now() + kNotice);
-      apply(std::move(fresh));
-      response = http::Response::json({{"node", profile.self.name}, {"config", profile.fingerprint}});
+      step();
     } catch (const std::exception& failure) {
       spdlog::error("reload failed: {}", failure.what());
-      response = http::Response::error(dynamic_cast<const InputError*>(&failure) != nullptr ? 400 : 500,
-                                       failure.what());
+      end_reload(http::Response::error(dynamic_cast<const InputError*>(&failure) != nullptr ? 400 : 500,
+                                       failure.what()));
     }
+  }
+
+  void end_reload(const http::Response& response) {
     for (const http::Respond& respond : std::exchange(reloaders_, {})) respond(response);
+    if (!next_reloaders_.empty()) reload(false);
   }
 
   void apply(identity::Profile fresh) {
@@ -277,8 +302,11 @@ class Node::Parts {
   asio::signal_set signals_{loop, SIGHUP, SIGINT, SIGTERM};
   Ticker reporter_{loop, 1s, [this](Instant) { report(); }};
   std::vector<http::Respond> reloaders_;
+  std::vector<http::Respond> next_reloaders_;
+  Timer port_retry_{loop, [this](Instant) { listen_on_loopback(); }};
   Timer notice_{loop, [this](Instant) { reload(true); }};
   bool stopping_ = false;
+  bool lacks_port_ = false;
   bool is_half_reloaded_ = false;
 };
 
@@ -348,6 +376,14 @@ void Node::add_need(std::string what, std::function<bool()> is_met) {
 
 void Node::add_needs(std::function<std::vector<std::string>()> unmet) {
   parts_->needs.push_back(std::move(unmet));
+}
+
+void Node::prepare_reloads(Preparation prepare) {
+  parts_->prepare = std::move(prepare);
+}
+
+void Node::check_reload(identity::Profile fresh) {
+  parts_->check(fresh);
 }
 
 void Node::before_reload(std::function<void()> check) {

@@ -68,9 +68,16 @@ class Node {
   /// For needs that come and go with the config: `unmet` names those that are not met now.
   void add_needs(std::function<std::vector<std::string>()> unmet);
 
-  /// Called first in a reload, with config() as it would be. It must change nothing. An Error from it refuses
+  /// Begins each reload, for work that is too slow for the loop. The reload goes on within `done`, unless
+  /// that is given an error.
+  using Preparation =
+      std::function<void(const identity::Profile& fresh, std::function<void(const std::string& error)> done)>;
+  void prepare_reloads(Preparation prepare);
+  /// Called next in a reload, with config() as it would be. It must change nothing. An Error from it refuses
   /// the whole reload.
   void before_reload(std::function<void()> check);
+  /// Runs those checks alone.
+  void check_reload(identity::Profile fresh);
   /// Called on `seawall reload` or SIGHUP, once the new config has passed every check. An Error from it
   /// reaches the operator.
   void on_reload(std::function<void()> handler);

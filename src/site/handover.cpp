@@ -35,6 +35,11 @@ StandbyProcess::~StandbyProcess() {
   ::waitpid(pid_, nullptr, 0);
 }
 
+bool StandbyProcess::is_running() const {
+  siginfo_t end{};
+  return ::waitid(P_PID, pid_, &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_pid == 0;
+}
+
 Legacy take_legacy() {
   const char* text = std::getenv(kVariable);
   if (text == nullptr) return {};

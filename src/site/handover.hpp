@@ -23,6 +23,7 @@ class StandbyProcess {
   ~StandbyProcess();
 
   [[nodiscard]] pid_t pid() const { return pid_; }
+  [[nodiscard]] bool is_running() const;
   [[nodiscard]] int channel() const { return channel_.get(); }
 
  private:

@@ -9,6 +9,7 @@
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "ledger/voter/keeper.hpp"
+#include "node/restart_check.hpp"
 #include "site/backhaul_guard.hpp"
 #include "site/carrier.hpp"
 #include "site/handover.hpp"
@@ -23,6 +24,8 @@ constexpr Duration kQuietSpell = 5s;
 constexpr Duration kLongestFarewell = 35s;
 /// For a standby to catch up.
 constexpr Duration kLongestRehearsal = 25s;
+/// For one that has nothing to take over, to show that it can start.
+constexpr Duration kBriefRehearsal = 2s;
 
 class Site {
  public:
@@ -202,10 +205,11 @@ class Site {
     if (standby_) throw InputError("not restarting: a restart is under way");
     if (::access(program_.c_str(), X_OK) != 0)
       throw InputError("not restarting: cannot run {}", program_.string());
+    node::check_restart(node_.profile());
     spdlog::info("handing over to {}", program_.string());
     handover_error_.clear();
-    if (!carrier_.gate().is_ready()) return make_way();  // it has no traffic to pass on
     standby_ = std::make_unique<StandbyProcess>(program_, node_.directories());
+    if (!carrier_.gate().is_ready()) return dismissal_.set(Clock::now() + kBriefRehearsal);
     join_traffic_pass(TrafficPass::Part::giver);
     dismissal_.set(Clock::now() + kLongestRehearsal);
   }
@@ -218,10 +222,11 @@ class Site {
   }
 
   void dismiss_standby() {
+    const bool has_rehearsed = !traffic_pass_ && standby_->is_running();
     traffic_pass_.reset();
     standby_.reset();
-    if (carrier_.is_frozen()) return make_way();
-    if (is_successor_) return carrier_.attach();
+    if (carrier_.is_frozen() || has_rehearsed) return make_way();
+    if (std::exchange(is_successor_, false)) return carrier_.attach();
     handover_error_ = "the new program failed, or did not catch up; the old one serves on";
     spdlog::error("not restarting: {}", handover_error_);
   }

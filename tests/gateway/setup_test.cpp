@@ -16,7 +16,10 @@ using testing::ThrowsMessage;
 
 proxy::wire::Setup setup_with(const std::string& settings) {
   const LoopbackMesh mesh({.extra_toml = settings});
-  return gateway::make_setup(node::Node(config::Role::gateway, mesh.directories("gateway-0")));
+  const node::Node node(config::Role::gateway, mesh.directories("gateway-0"));
+  const gateway::LoadedSetup loaded = gateway::load_setup(node.profile(), node.directories().state);
+  if (!loaded.log_error.empty()) throw Error("{}", loaded.log_error);
+  return loaded.setup;
 }
 
 void load(const std::string& certificate, const std::string& key) {

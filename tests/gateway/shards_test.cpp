@@ -157,8 +157,10 @@ TEST_F(Shards, AReloadReachesEveryShardAndItsSuccessor) {
   std::string text = read_file(description);
   replace_first(text, application.endpoint().to_string(), elsewhere[0].endpoint().to_string());
   write_file(description, text);
+  int status = 0;
   nodes[0]->api().dispatch({.method = "POST", .path = "/v1/reload", .may_write = true},
-                           [](const http::Response& response) { EXPECT_EQ(response.status, 200); });
+                           [&](const http::Response& response) { status = response.status; });
+  ASSERT_TRUE(run_until(nodes, [&] { return status == 200; }));
   kill(shards().pid(1), SIGKILL);
   ASSERT_TRUE(run_until(nodes, [&] { return shards().deaths() == 1 && shards().ready_count() == 2; }));
   Peer newcomer = connect(0, 0, 1);

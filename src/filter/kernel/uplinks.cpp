@@ -74,7 +74,7 @@ void Uplinks::attach() {
   is_attached_ = true;
   sweep_at_ = Clock::now() + kPredecessorsLapse;
   for (auto& [name, uplink] : uplinks_) {
-    if (!uplink.mode) attach(uplink);
+    if (!uplink.mode) mend(uplink, {false});
   }
 }
 

@@ -18,7 +18,8 @@ constexpr Duration kLongestTelling = 2s;
 /// For the voter's resignation and the access log's last lines.
 constexpr Duration kLeastTelling = 100ms;
 
-Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels, std::function<void(std::string)> on_failure)
+Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,
+                     std::function<void(std::string)> on_failure)
     : node_(node),
       supervisor_(supervisor),
       tunnels_(tunnels),

@@ -55,7 +55,7 @@ class Departure {
   Instant entered_;
   std::uint32_t attempt_ = 0;
   bool is_last_pass_ = false;
-  bool has_slow_requests_ = false;  // so that a second hold would be as vain as the first
+  bool has_slow_requests_ = false;                   // so that a second hold would be as vain as the first
   std::map<size_t, handover::Unfinished> by_shard_;  // until it has parked
   std::uint64_t dropped_ = 0;
   Legacy legacy_;

@@ -10,6 +10,7 @@
 #include "gateway/gateway.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "identity/profile.hpp"
+#include "node/restart_check.hpp"
 
 namespace seawall::gateway {
 
@@ -20,13 +21,16 @@ void check_as_successor(const node::Directories& directories, int format) {
     throw InputError("version {} cannot take over these connections; restart the service instead",
                      node::version());
   const identity::Profile profile = identity::Profile::load(directories.config);
+  ledger::Keyring::load(directories.config / identity::files::kLedgerKey);
+  TlsContexts contexts;
   for (const config::Service& service : profile.mesh.services)
-    load_service(profile.mesh, service, directories.config);
+    load_service(profile.mesh, service, directories.config, contexts);
 }
 
 Restarts::Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels, Path program,
                    std::optional<Legacy> legacy)
     : node_(node),
+      supervisor_(supervisor),
       program_(std::move(program)),
       inheritance_(node, supervisor, tunnels, std::move(legacy)),
       departure_(node, supervisor, tunnels, std::bind_front(&Restarts::fail, this)),
@@ -54,7 +58,7 @@ void Restarts::await_signal() {
 }
 
 bool Restarts::is_under_way() const {
-  return check_ || departure_.is_under_way() || inheritance_.is_under_way();
+  return is_preparing_ || check_ || departure_.is_under_way() || inheritance_.is_under_way();
 }
 
 http::Json Restarts::status() const {
@@ -68,7 +72,27 @@ void Restarts::begin() {
   if (is_under_way()) throw InputError("not restarting: a restart is under way");
   if (::access(program_.c_str(), X_OK) != 0)
     throw InputError("not restarting: cannot run {}", program_.string());
+  const std::optional<identity::Profile> fresh = node::check_restart(node_.profile());
   error_.clear();
+  fresh ? check_profile(*fresh) : check_program();
+}
+
+void Restarts::check_profile(const identity::Profile& fresh) {
+  // What a reload refuses may be the very cure for a gateway that lacks something.
+  if (node_.status().at("lacks").empty()) {
+    try {
+      node_.check_reload(fresh);
+    } catch (const Error& refusal) {
+      throw InputError("{}. To go ahead all the same, restart its service", refusal.what());
+    }
+  }
+  is_preparing_ = true;
+  supervisor_.prepare(fresh, [this](const std::string& error) {
+    if (std::exchange(is_preparing_, false)) error.empty() ? check_program() : fail(error);
+  });
+}
+
+void Restarts::check_program() {
   check_output_.reset(check_errno(::memfd_create("output", MFD_CLOEXEC), "capture a program's output"));
   check_.emplace(Command{.arguments = {program_, "--config", node_.directories().config, kSuccessorCommand,
                                        std::to_string(kLegacyFormat)},
@@ -98,7 +122,8 @@ void Restarts::fail(std::string why) {
 
 void Restarts::give_way_to(std::function<void()> drain) {
   is_stopping_ = true;
-  if (check_ || departure_.is_under_way()) error_ = "it was told to stop";
+  if (std::exchange(is_preparing_, false) || check_ || departure_.is_under_way())
+    error_ = "it was told to stop";
   check_.reset();
   if (departure_.give_up()) inheritance_.when_over(std::move(drain));
 }

@@ -23,12 +23,15 @@ class Restarts {
  private:
   void await_signal();
   void begin();
+  void check_profile(const identity::Profile& fresh);
+  void check_program();
   void follow_check(Instant now);
   void fail(std::string why);
   [[nodiscard]] bool is_under_way() const;
   [[nodiscard]] http::Json status() const;
 
   node::Node& node_;
+  Supervisor& supervisor_;
   Path program_;
   Inheritance inheritance_;
   Departure departure_;
@@ -36,6 +39,7 @@ class Restarts {
   UniqueFd check_output_;
   Instant check_deadline_;
   std::string error_;
+  bool is_preparing_ = false;
   bool is_stopping_ = false;
   Timer timer_;
   asio::signal_set signal_;

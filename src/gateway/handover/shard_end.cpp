@@ -68,7 +68,8 @@ void ShardEnd::settle_and(Aim aim) {
 }
 
 bool ShardEnd::is_settled() {
-  return !shard_.has_unstored_outcomes() && !shard_.has_unsent_parcels() && shard_.server().is_settled(can_park_);
+  return !shard_.has_unstored_outcomes() && !shard_.has_unsent_parcels() &&
+         shard_.server().is_settled(can_park_);
 }
 
 void ShardEnd::tick(Instant now) {
@@ -88,7 +89,8 @@ void ShardEnd::report() {
   unfinished.set_attempt(attempt_);
   if (!work.may_be_cut()) {
     const std::string key = absl::CHexEscape({work.key.data(), work.key.size()});
-    unfinished.set_request(key.empty() ? "a request without a key" : "the request with the key \"" + key + '"');
+    unfinished.set_request(key.empty() ? "a request without a key"
+                                       : "the request with the key \"" + key + '"');
   }
   unfinished.set_has_transfers(work || (is_of_all && shard_.has_unsent_parcels()));
   unfinished.set_has_unstored_outcomes(is_of_all && shard_.has_unstored_outcomes());

@@ -15,7 +15,8 @@ bool Drain::stage_is_done(Instant now, size_t connections) const {
   switch (stage_) {
     case Stage::waiting:
       return connections == 0 ||
-             ((now - last_request_ >= quiet_ || now - entered_ >= kMostQuietSpells * quiet_) && now >= outcome_open_until_ &&
+             ((now - last_request_ >= quiet_ || now - entered_ >= kMostQuietSpells * quiet_) &&
+              now >= outcome_open_until_ &&
               now >= std::min(transferring_until_, entered_ + kLongestForTransfers));
     case Stage::shutting:
       return now - entered_ >= kStragglers;

@@ -13,7 +13,8 @@ void ServedCertificates::update(const proxy::wire::Setup& setup) {
   for (const proxy::wire::Service& service : setup.services()) {
     if (service.certificate().empty()) continue;
     const auto keys = proxy::read_certified_keys(service.certificate(), service.key());
-    by_service_[service.name()] = {proxy::serials_of(keys), proxy::validity_of(keys)};
+    by_service_[service.name()] = {proxy::serials_of(keys), proxy::validity_of(keys),
+                                   CertificateFlaws(keys, service)};
   }
 }
 
@@ -22,6 +23,7 @@ http::Json ServedCertificates::status() const {
   for (const auto& [name, served] : by_service_) {
     services[name] = {{"serial", served.serials},
                       {"expires_unix_s", served.validity.expiry},
+                      {"flaw", served.flaws.first()},
                       {"overdue", std::time(nullptr) >= served.validity.overdue}};
   }
   return services;

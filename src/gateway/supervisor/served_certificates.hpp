@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "gateway/supervisor/certificate_flaws.hpp"
 #include "node/node.hpp"
 #include "proxy/tls/certificates.hpp"
 #include "proxy/worker.pb.h"
@@ -18,6 +19,7 @@ class ServedCertificates {
   struct Served {
     std::string serials;
     proxy::Validity validity;
+    CertificateFlaws flaws;
   };
 
   [[nodiscard]] http::Json status() const;

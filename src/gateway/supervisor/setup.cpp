@@ -3,7 +3,7 @@
 #include "base/error.hpp"
 #include "config/key_scope.hpp"
 #include "gateway/supervisor/key_headers.hpp"
-#include "proxy/tls/certificates.hpp"
+#include "identity/profile.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::gateway {
@@ -19,7 +19,6 @@ void add_client_tls(wire::Service& out, const config::ServiceTls& tls) {
   std::array<std::uint8_t, proxy::kTicketKeyBytes> ticket_key{};
   fill_secret(ticket_key);
   out.set_ticket_key(ticket_key.data(), ticket_key.size());
-  proxy::client_tls(out);
 }
 
 void add_key_settings(wire::KeySettings& out, const config::KeySettings& keys,
@@ -59,18 +58,12 @@ void add_application_settings(wire::Service& out, const config::ApplicationSetti
   if (settings.tls_ca) out.set_application_ca(read_file(folder / *settings.tls_ca));
   if (settings.tls_ca && out.application_ca().empty())
     throw InputError("{} is empty", settings.tls_ca->string());
-  proxy::application_tls(out);
-}
-
-std::optional<std::time_t> expiry_of(const wire::Service& service) {
-  if (service.certificate().empty()) return std::nullopt;
-  return proxy::validity_of(proxy::read_certified_keys(service.certificate(), service.key())).expiry;
 }
 
 }  // namespace
 
 wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
-                           const Path& profile) {
+                           const Path& profile, TlsContexts& kept) {
   check_key_headers(mesh, service);
   wire::Service out;
   out.set_name(service.name);
@@ -92,6 +85,8 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
           settings.idle_timeout_s.value_or(mesh.gateway.idle_timeout_s));
     }
     add_application_settings(out, settings, profile);
+    kept.for_clients.push_back(proxy::client_tls(out));
+    kept.for_applications.push_back(proxy::application_tls(out));
     add_key_settings(*out.mutable_keys(), settings.keys, config::key_scopes(mesh, service));
   } catch (const InputError& error) {
     throw InputError("service {}: {}", service.name, error.what());
@@ -99,35 +94,32 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
   return out;
 }
 
-void check_replacements(const wire::Setup& present, const wire::Setup& next) {
-  const std::time_t now = std::time(nullptr);
-  for (const wire::Service& service : next.services()) {
-    const auto in_use = std::ranges::find(present.services(), service.name(), &wire::Service::name);
-    if (in_use != present.services().end() && expiry_of(*in_use).value_or(0) >= now &&
-        expiry_of(service).value_or(now) < now)
-      throw InputError("the new certificate of {} has expired, or an issuer's", service.name());
-  }
-}
-
-wire::Setup make_setup(const node::Node& node) {
-  const config::MeshConfig& mesh = node.config();
+LoadedSetup load_setup(const identity::Profile& profile, const Path& state) {
+  const config::MeshConfig& mesh = profile.mesh;
+  const config::NodeId self = config::node_id(profile.self.name);
   const config::GatewaySettings& settings = mesh.gateway;
-  wire::Setup setup;
+  LoadedSetup loaded;
+  wire::Setup& setup = loaded.setup;
   setup.set_idle_timeout_s(settings.idle_timeout_s);
   setup.set_application_timeout_s(settings.application_timeout_s);
   if (settings.access_log) {
-    setup.set_access_log(node.directories().state / *settings.access_log);
-    proxy::AccessLog::check(setup.access_log());
+    setup.set_access_log(state / *settings.access_log);
+    try {
+      proxy::AccessLog::check(setup.access_log());
+    } catch (const Error& error) {
+      loaded.log_error = error.what();
+    }
   }
   for (const config::Gateway* gateway : mesh.gateways())
     setup.add_outside_addresses(gateway->address.to_string());
-  const std::string& origin = mesh.find_gateway(node.self().id)->origin;
+  const std::string& origin = mesh.find_gateway(self)->origin;
   for (const config::Service& service : mesh.services) {
-    wire::Service& out = *setup.add_services() = load_service(mesh, service, node.directories().config);
+    wire::Service& out = *setup.add_services() = load_service(mesh, service, profile.folder, loaded.contexts);
     out.mutable_keys()->set_edition(config::key_edition(mesh, service, origin));
   }
-  set_applications(setup, mesh, node.self().id, Resolver());
-  return setup;
+  set_applications(setup, mesh, self, Resolver());
+  loaded.contexts.for_clients.clear();
+  return loaded;
 }
 
 void keep_applications(const wire::Setup& present, wire::Setup& next) {

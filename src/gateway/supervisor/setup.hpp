@@ -3,20 +3,31 @@
 
 #include "gateway/supervisor/resolver.hpp"
 #include "node/node.hpp"
+#include "proxy/tls/context.hpp"
 #include "proxy/worker.pb.h"
 
 namespace seawall::gateway {
 
+/// While these live, contexts that trust the same authorities are quick to make.
+struct TlsContexts {
+  std::vector<std::optional<proxy::TlsContext>> for_clients;
+  std::vector<std::optional<proxy::TlsContext>> for_applications;
+};
+
+struct LoadedSetup {
+  proxy::wire::Setup setup;
+  TlsContexts contexts;   ///< Those for applications, which the health checks need again.
+  std::string log_error;  ///< Why the access log cannot be opened.
+};
+
 /// Reads certificates afresh and makes a new session-ticket key. Throws InputError, naming the service, if a
 /// file is unusable, so that a bad one never reaches a shard.
 proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::Service& service,
-                                  const Path& profile);
-
-/// Throws InputError if `next` would replace a certificate that is still good with one that has expired.
-void check_replacements(const proxy::wire::Setup& present, const proxy::wire::Setup& next);
+                                  const Path& profile, TlsContexts& kept);
 
 /// Loads every service, and throws as that does. Applications that have a host name are left out.
-proxy::wire::Setup make_setup(const node::Node& node);
+/// It may take seconds, and any thread may call it.
+LoadedSetup load_setup(const identity::Profile& profile, const Path& state);
 
 /// Hands on the applications of each service that is still the same one, and reaches them in the same way.
 void keep_applications(const proxy::wire::Setup& present, proxy::wire::Setup& next);

@@ -5,8 +5,8 @@
 
 #include "base/error.hpp"
 #include "gateway/partners.hpp"
+#include "gateway/supervisor/certificate_flaws.hpp"
 #include "gateway/supervisor/ports.hpp"
-#include "gateway/supervisor/setup.hpp"
 #include "identity/profile.hpp"
 #include "proxy/descriptor_budget.hpp"
 #include "proxy/keys/stored_answer.hpp"
@@ -26,13 +26,13 @@ double connections_per_shard() {
 }
 
 /// Shards that are there only for their descriptors do not multiply the memory that clients can tie up.
-proxy::wire::Setup setup_for(const node::Node& node, size_t shards) {
+LoadedSetup setup_for(const identity::Profile& profile, const Path& state, size_t shards) {
   constexpr size_t kBytesForEachWorker = size_t{512} << 20;
   constexpr size_t kLeastBytes = size_t{32} << 20;
-  proxy::wire::Setup setup = make_setup(node);
-  setup.set_most_socket_bytes(
-      std::max(kBytesForEachWorker * node.config().gateway.workers / shards, kLeastBytes));
-  return setup;
+  LoadedSetup loaded = load_setup(profile, state);
+  loaded.setup.set_most_socket_bytes(
+      std::max(kBytesForEachWorker * profile.mesh.gateway.workers / shards, kLeastBytes));
+  return loaded;
 }
 
 /// Sites cannot tell apart the services at one endpoint. While any is healthy here, the others' requests come
@@ -67,7 +67,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
     : node_(node),
       handlers_(std::move(handlers)),
       trait_key_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey).secret()),
-      setup_(setup_for(node, shards_needed(node.config().gateway))),
+      loaded_(setup_for(node.profile(), node.directories().state, shards_needed(node.config().gateway))),
       shards_(node.loop(), std::move(shard_command), shards_needed(node.config().gateway)),
       shard_config_(node, shards_),
       admission_(node, shards_, std::bind_front(&Supervisor::ban, this)),
@@ -81,13 +81,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
       regulars_(node.loop(), node.directories().state / "regulars", admission_.supervisor().sources()),
       levels_(shards_.size()),
       ticker_(node.loop(), admission::kTickPeriod, [this](Instant now) { tick(now); }),
-      ticket_rotation_(node.loop(), [this](Instant) {
-        try {
-          reload();
-        } catch (const Error& error) {
-          spdlog::error("{}", error.what());
-        }
-      }) {
+      ticket_rotation_(node.loop(), [this](Instant) { rotate_tickets(); }) {
   if (predecessor != nullptr && predecessor->has_cap()) {
     admission_.succeed(predecessor->cap());
     applications_.unconfirmed_requests().trust_previous_run();
@@ -104,7 +98,9 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
   follow_applications();
   share_conditions();
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
-  node.before_reload([this] { check_replacements(setup_, make_setup(node_)); });
+  if (!loaded_.log_error.empty()) spdlog::error("{}", loaded_.log_error);
+  node.add_need("its access log, until a reload can open it", [this] { return loaded_.log_error.empty(); });
+  node.prepare_reloads(std::bind_front(&Supervisor::prepare, this));
   node.on_reload([this] { reload(); });
   node.add_needs([this] { return missing_applications(); });
   node.add_need("workers that answer", [this] { return shards_.all_answer(); });
@@ -151,16 +147,33 @@ ShardReport::Levels Supervisor::levels() const {
   return sum;
 }
 
+void Supervisor::prepare(const identity::Profile& profile, std::function<void(const std::string&)> done) {
+  loader_.run(
+      [profile, state = node_.directories().state, shards = shards_.size(), present = setup_] {
+        auto next = std::make_shared<LoadedSetup>(setup_for(profile, state, shards));
+        if (!next->log_error.empty()) throw Error("{}", next->log_error);
+        check_replacements(present, next->setup);
+        return next;
+      },
+      [this, done = std::move(done)](const Outcome<std::shared_ptr<LoadedSetup>>& next) {
+        prepared_ = next.value.value_or(nullptr);
+        done(next.error);
+        prepared_.reset();
+      });
+}
+
+void Supervisor::rotate_tickets() {
+  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
+  prepare(node_.profile(), [this, read = node_.profile().mesh_text](const std::string& error) {
+    if (!error.empty()) return spdlog::error("keeping the present certificates: {}", error);
+    if (read == node_.profile().mesh_text) reload();
+  });
+}
+
 void Supervisor::reload() {
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
-  try {
-    proxy::wire::Setup next = setup_for(node_, shards_.size());
-    check_replacements(setup_, next);
-    keep_applications(setup_, next);
-    setup_ = std::move(next);
-  } catch (const Error& error) {
-    throw Error("keeping the present certificates and applications: {}", error.what());
-  }
+  keep_applications(setup_, prepared_->setup);
+  loaded_ = std::move(*prepared_);
   certificates_.update(setup_);
   ticket_keys_.publish(setup_);
   follow_applications();
@@ -277,8 +290,8 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   const bool serves = has_started_ && shards_.ready_count() > 0;
   const bool shut = !serves || is_shut_ || std::ranges::count(healthy, true) == 0 ||
                     has_reached(Drain::Stage::shutting) || admission_.connections() >= most_connections;
-  const bool takes_requests = serves && !is_shut_ && !is_dismissed_ &&
-                              !has_reached(Drain::Stage::shutting) && ledger_.available();
+  const bool takes_requests =
+      serves && !is_shut_ && !is_dismissed_ && !has_reached(Drain::Stage::shutting) && ledger_.available();
   // Guests use its share while it waits for its own clients, and are no reason to wait.
   const bool stays = !drain_ || admission_.connections() > 0;
   // Connections are not spread quite evenly over the shards, and some rest in their pools.

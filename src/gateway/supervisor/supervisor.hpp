@@ -4,6 +4,7 @@
 
 #include "admission/supervisor_end.hpp"
 #include "base/cores.hpp"
+#include "base/thread_pool.hpp"
 #include "gateway/crowding.hpp"
 #include "gateway/handover/handover.pb.h"
 #include "gateway/orders.pb.h"
@@ -17,6 +18,7 @@
 #include "gateway/supervisor/regulars.hpp"
 #include "gateway/supervisor/resolver.hpp"
 #include "gateway/supervisor/served_certificates.hpp"
+#include "gateway/supervisor/setup.hpp"
 #include "gateway/supervisor/ticket_keys.hpp"
 #include "ledger/ledger.hpp"
 #include "node/shard_node.hpp"
@@ -49,6 +51,9 @@ class Supervisor {
   /// longer is in vain.
   void drain(std::function<void()> on_drained);
 
+  /// Reads and judges the files that a profile names, off the loop, before a reload or a restart.
+  void prepare(const identity::Profile& profile, std::function<void(const std::string& error)> done);
+
   /// For a hand-over. While it is shut, it takes no new client or guest.
   void set_shut(bool is_shut) { is_shut_ = is_shut; }
   /// What keeps some request from running here. The words cross a hand-over.
@@ -68,6 +73,7 @@ class Supervisor {
   void on_report(size_t shard, const ipc::Message& message);
   void ban(const admission::Supervisor::Ban& ban);
   void reload();
+  void rotate_tickets();
   void follow_applications();
   void share_setup();
   void advance_drain(Instant now);
@@ -90,8 +96,10 @@ class Supervisor {
   node::Node& node_;
   Handlers handlers_;
   TraitKey trait_key_;
-  proxy::wire::Setup setup_;
-  config::MeshConfig described_;  // as it was for setup_, which a failed reload leaves
+  LoadedSetup loaded_;
+  proxy::wire::Setup& setup_ = loaded_.setup;
+  std::shared_ptr<LoadedSetup> prepared_;  // while prepare() calls back
+  config::MeshConfig described_;           // as it was for setup_, which a failed reload leaves
   Resolver resolver_;
   ServedCertificates certificates_{node_, setup_};
   TicketKeys ticket_keys_{node_.mesh(), setup_};
@@ -125,6 +133,7 @@ class Supervisor {
   Instant next_ban_told_;
   Ticker ticker_;
   Timer ticket_rotation_;
+  ThreadPool loader_{node_.loop(), 1};
 };
 
 }  // namespace seawall::gateway

@@ -53,7 +53,7 @@ class Reply {
   /// Called while the client takes nothing, so that the other direction flows. Returns whether it moved.
   std::function<bool()> while_blocked;
   WebSocket* websocket = nullptr;  ///< While it carries one.
-  const Seat* seat = nullptr;  ///< For a WebSocket. A guest has none.
+  const Seat* seat = nullptr;      ///< For a WebSocket. A guest has none.
   RequestId request_id = RequestId::draw();
 
  protected:

@@ -54,7 +54,8 @@ bool Passthrough::is_open() const {
   return application_ != nullptr && !client_.is_closing() && !application_->is_closing();
 }
 
-// An open link may always have bytes on their way. A half-closed one cannot be handed over, and may never end.
+// An open link may always have bytes on their way. A half-closed one cannot be handed over, and may never
+// end.
 Work Passthrough::work(Instant begun_before) {
   using enum Work::Kind;
   if (began_ >= begun_before) return {};

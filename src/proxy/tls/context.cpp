@@ -17,6 +17,7 @@
 #include "proxy/tls/certificates.hpp"
 #include "proxy/tls/client_names.hpp"
 #include "proxy/tls/handshake.hpp"
+#include "proxy/tls/shared_trust.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -197,7 +198,7 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
   // be listed too.
   SSL_CTX_set1_groups_list(context, client_ca.empty() ? "X25519:P-256:P-384" : "X25519:P-256:P-384:P-521");
   if (!client_ca.empty()) {
-    trust_authorities(context, client_ca);
+    share_trust(context, client_ca, trust_authorities);
     SSL_CTX_set_cert_verify_callback(context, verify_and_keep_issuers, nullptr);
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   }
@@ -219,11 +220,7 @@ TlsContext TlsContext::for_clients(std::string_view chain, std::string_view key,
 TlsContext TlsContext::for_application(const std::string& name, std::string_view ca) {
   TlsContext made;
   SSL_CTX* context = made.context_.get();
-  if (ca.empty()) {
-    SSL_CTX_set_default_verify_paths(context);
-  } else {
-    trust_authorities(context, ca);
-  }
+  share_trust(context, ca, trust_authorities);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);
   if (!ca.empty()) SSL_CTX_set_cert_verify_callback(context, verify_with_authorities, nullptr);
   made.application_name_ = name;

@@ -40,12 +40,14 @@ Work Server::noted_work(const CanPark& can_park) {
   }
   for (Noted noted : std::exchange(noted_, {})) {
     const Seat& seat = *noted.seat;
-    const Work work = seat.connection && seat.number == noted.number ? work_of(seat, noted_at_, can_park) : Work();
+    const Work work =
+        seat.connection && seat.number == noted.number ? work_of(seat, noted_at_, can_park) : Work();
     if (!work) continue;
     const Stream& client = seat.connection->client();
     if (!noted.taken_bytes) noted.taken_bytes = client.acknowledged_bytes();
     if (work.kind == backlog && waited >= kUntilPaceIsKnown && !seat.connection->is_idle()) {
-      const double pace = static_cast<double>(client.acknowledged_bytes() - *noted.taken_bytes) / to_seconds(waited);
+      const double pace =
+          static_cast<double>(client.acknowledged_bytes() - *noted.taken_bytes) / to_seconds(waited);
       if (static_cast<double>(client.unacknowledged_bytes()) <= pace * to_seconds(kBriefBacklog)) continue;
     }
     noted_.push_back(noted);

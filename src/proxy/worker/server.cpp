@@ -187,7 +187,8 @@ void Server::set_conditions(wire::Conditions conditions) {
   const wire::Conditions& now = context_.conditions;
   const wire::Conditions before = std::exchange(context_.conditions, std::move(conditions));
   apply_conditions();
-  if (now.draining() != before.draining() || now.closing() != before.closing()) drain_stage_since_ = Clock::now();
+  if (now.draining() != before.draining() || now.closing() != before.closing())
+    drain_stage_since_ = Clock::now();
   if (now.draining() != before.draining() || now.closing() != before.closing() ||
       now.crowded() != before.crowded())
     wake_connections();
