@@ -41,6 +41,19 @@ TEST(Drain, WaitsForASlowClientWhileItStillServesOthers) {
   EXPECT_EQ(spent[Stage::closing], 75s + 30s);
 }
 
+TEST(Drain, NeverEndsOverAnOpenOutcome) {
+  for (const Stage stage : {Stage::waiting, Stage::closing}) {
+    Drain drain(30s, 75s, Instant());
+    Instant now;
+    for (; now < Instant() + 1h; drain.tick(now += 1s, 1)) {
+      if (drain.stage() == stage) drain.on_open_outcome(now);
+    }
+    EXPECT_EQ(drain.stage(), stage);
+    drain.tick(now + Drain::kStragglers, 1);
+    EXPECT_GT(drain.stage(), stage);
+  }
+}
+
 TEST(Drain, WithoutConnectionsItWaitsOnlyForHandshakesOnTheirWay) {
   Drain drain(30s, 75s, Instant());
   drain.tick(Instant(), 0);

@@ -66,6 +66,7 @@ void Departure::enter(Stage stage) {
   supervisor_.set_shut(stage >= Stage::shutting);
   if (stage == Stage::none) order(Order::RELEASE);
   if (stage == Stage::waiting) order(Order::NOTE);
+  if (stage == Stage::shutting) spdlog::info("taking no new connections");
   if (stage == Stage::holding) {
     legacy_.header.mutable_lacked()->Assign(supervisor_.lacks().begin(), supervisor_.lacks().end());
     order(Order::HOLD);
