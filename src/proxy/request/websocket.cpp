@@ -43,7 +43,7 @@ ClientConnection::Rest WebSocket::rest(const bool& is_held) {
   using Rest = ClientConnection::Rest;
   is_held_ = &is_held;
   if (application_.socket() < 0) return Rest::endless;  // on a detour
-  if (reply_.is_blocked()) return Rest::busy;
+  if (!awaits_input_) return Rest::busy;                // with its client, or with a search
   if (client_.is_closing() || application_.is_closing()) return Rest::endless;
   if (is_between_messages()) return Rest::at_rest;
   return Clock::now() - last_read_ < kBriefPause ? Rest::busy : Rest::endless;
