@@ -288,10 +288,14 @@ paths:
   /v1/ledger/force-change:
     post:
       summary: Make a change of voters that is held back, though a retry may then run twice
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {without: {type: array, description: Nodes whose keys are given up, items: {type: string}}}}}}
       responses: *ledger
   /v1/ledger/force-keys:
     post:
       summary: Let gateways take a new ledger.key or scope at once, though a retry may then run twice
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {service: {type: string, description: Whose earlier keys are given up}}}}}
       responses: *ledger
 
   /v1/nodes/{node}/v1/node:
@@ -374,6 +378,7 @@ paths:
         - {name: key, in: query, schema: {type: string}, example: order-7}
         - {name: service, in: query, description: Needed if the mesh has several, schema: {type: string}, example: payments}
         - {name: account, in: query, description: Needed if the service has accounts, schema: {type: string}, example: ""}
+        - {name: host, in: query, description: The request's Host, schema: {type: string}, example: pay.example}
       responses: &key
         "200": {description: The key's state, content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}}
         default: *error
@@ -394,6 +399,7 @@ paths:
                 service: {type: string}
                 account: {type: string}
                 former_account: {type: string}
+                host: {type: string}
                 outcome: &outcome {enum: [done, not-run]}
                 answer: {$ref: "#/components/schemas/SuppliedResponse"}
                 stopped: &stopped {type: array, description: Gateways out of reach that are certain to have ended, items: {type: string}}
@@ -591,7 +597,7 @@ components:
     Key:
       type: object
       required: [state]
-      properties: {state: {enum: [unused, running, lost, done, answered]}, status: {type: integer}, request_id: {type: string}, gateway: {type: string}}
+      properties: {state: {enum: [unused, running, lost, done, answered]}, status: {type: integer}, request_id: {type: string}, gateway: {type: string}, repeated_at: {type: string}, caution: {type: string}}
     SuppliedResponse:
       type: object
       required: [status]

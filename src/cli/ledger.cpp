@@ -16,9 +16,11 @@ using http::Json;
 struct Options {
   std::string key;
   std::string service;
+  std::string host;
   std::vector<std::string> account;
   std::vector<std::string> former_account;
   std::set<std::string> stopped;
+  std::set<std::string> without;
   bool as_csv = false;
   std::string outcome;
   std::string answer_file;
@@ -46,6 +48,7 @@ std::map<std::string, Json> node_sections(const Json& mesh, bool gateways_only) 
 std::string note_on(const Json& voter) {
   const auto awaited = voter.value("waits_for", std::vector<std::string>());
   if (voter.contains("error")) return voter["error"];
+  if (voter.contains("refused_hosts")) return voter["refused_hosts"];
   if (!awaited.empty()) return fmt::format("reads the logs of {}", fmt::join(awaited, ", "));
   return voter.value("has_all_answers", true) ? "" : "still copying answers";
 }
@@ -55,6 +58,8 @@ std::string count_of(const Json& voter, const char* field) {
 }
 
 void print_ledger(const Json& ledger) {
+  for (const std::string& use : ledger.value("given_up", std::vector<std::string>()))
+    fmt::print("Gave up the earlier keys of {}.\n", use);
   fmt::print("A claim needs {} of {} seats. Keys are kept for {:g} s.\n", ledger.at("majority").get<int>(),
              ledger.at("seats").get<int>(), ledger.at("retention_s").get<double>());
   const std::vector<std::string> retired = ledger.at("retired");
@@ -121,7 +126,15 @@ void print_key(const Context& context, const Json& key) {
   const std::string status =
       key.contains("status") ? fmt::format(" (status {})", key["status"].get<int>()) : "";
   context.print(key, [&] {
-    fmt::print("{}: {}{}\n", state, meanings.at(state), status);
+    if (key.contains("repeated_at")) {
+      fmt::print(
+          "lost: the request may have reached the application; with repeat_lost, an identical retry of up "
+          "to 256 KiB is sent to the origin {} again\n",
+          key["repeated_at"].get<std::string>());
+    } else {
+      fmt::print("{}: {}{}\n", state, meanings.at(state), status);
+    }
+    if (key.contains("caution")) fmt::print("But {}.\n", key["caution"].get<std::string>());
     if (key.contains("request_id"))
       fmt::print("It ran as request {}.\n", key["request_id"].get<std::string>());
   });
@@ -133,6 +146,7 @@ http::Query query_for(const Options& options) {
        {std::pair("account_base64", options.account), {"former_account_base64", options.former_account}}) {
     if (!parts.empty()) query[name] = absl::Base64Escape(fmt::to_string(fmt::join(parts, "\n")));
   }
+  if (!options.host.empty()) query["host_base64"] = absl::Base64Escape(options.host);
   return query;
 }
 
@@ -202,6 +216,8 @@ void add_key_commands(CLI::App& group, Context& context, const std::shared_ptr<O
     CLI::App* command = group.add_subcommand(name, help);
     command->add_option("key", options->key, "The Idempotency-Key")->type_name("KEY")->required();
     command->add_option("--service", options->service, "Needed if the mesh has several")->type_name("NAME");
+    command->add_option("--host", options->host, "The request's Host, if another service had that lately")
+        ->type_name("HOST");
     command
         ->add_option(
             "--account", options->account,
@@ -262,16 +278,22 @@ void add_ledger_commands(CLI::App& app, Context& context) {
   group
       .add_subcommand("force-change",
                       "Make a change of voters that is held back, though a retry may then run twice")
-      ->callback([&context] {
-        show_ledger(context, context.call("POST", "/v1/ledger/force-change", {}, Json::object()));
-      });
+      ->callback([&context, options] {
+        show_ledger(context,
+                    context.call("POST", "/v1/ledger/force-change", {}, Json{{"without", options->without}}));
+      })
+      ->add_option("--without", options->without, "A node whose keys you give up, if it asks for that")
+      ->type_name("NAME");
   group
       .add_subcommand(
           "force-keys",
           "Let gateways take a new ledger.key or scope at once, though a retry may then run twice")
-      ->callback([&context] {
-        show_ledger(context, context.call("POST", "/v1/ledger/force-keys", {}, Json::object()));
-      });
+      ->callback([&context, options] {
+        show_ledger(context,
+                    context.call("POST", "/v1/ledger/force-keys", {}, Json{{"service", options->service}}));
+      })
+      ->add_option("--service", options->service, "Whose earlier keys you give up, if it asks for that")
+      ->type_name("NAME");
 }
 
 }  // namespace seawall::cli

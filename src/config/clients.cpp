@@ -46,11 +46,18 @@ bool share_a_host(const Clients& one, const Clients& other) {
          std::ranges::any_of(other.hosts, std::bind_front(&Clients::gets, &one));
 }
 
+bool share_an_endpoint(const Clients& one, const Clients& other) {
+  return std::ranges::find_first_of(one.endpoints, other.endpoints) != one.endpoints.end();
+}
+
+bool share_a_port(const Clients& one, const Clients& other) {
+  const auto port = [](std::string_view endpoint) { return endpoint.substr(endpoint.rfind(':') + 1); };
+  return std::ranges::find_first_of(one.endpoints, other.endpoints, {}, port, port) != one.endpoints.end();
+}
+
 Overlap overlap(const Clients& one, const Clients& other) {
   if (one.service == other.service) return Overlap::certain;
-  const bool share_an_endpoint =
-      std::ranges::find_first_of(one.endpoints, other.endpoints) != one.endpoints.end();
-  if (!share_an_endpoint || !share_a_host(one, other)) return Overlap::none;
+  if (!share_an_endpoint(one, other) || !share_a_host(one, other)) return Overlap::none;
   return one.is_default() == other.is_default() ? Overlap::certain : Overlap::by_default;
 }
 

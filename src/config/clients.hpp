@@ -1,5 +1,4 @@
-// Whose requests a service gets. A retry may go to a service of a later config only if its clients overlap
-// those of the service that had the first attempt.
+// Whose requests a service gets, and so which service of a later config may get their retries.
 #pragma once
 
 #include <set>
@@ -27,6 +26,9 @@ Clients clients_of(const MeshConfig& mesh, const Service& service);
 
 /// Whether some host leads to both, were they at one endpoint.
 bool share_a_host(const Clients& one, const Clients& other);
+bool share_an_endpoint(const Clients& one, const Clients& other);
+/// If so, a change in DNS can take a client from one to the other.
+bool share_a_port(const Clients& one, const Clients& other);
 
 enum class Overlap : std::uint8_t {
   none,

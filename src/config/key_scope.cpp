@@ -1,6 +1,7 @@
 #include "config/key_scope.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -49,9 +50,15 @@ bool takes_over(const MeshConfig& earlier, const Service& service, const MeshCon
   if (is_related && share_a_host(before, after) && !serves_any_of(next, before) &&
       !serves_any_of(earlier, after))
     return true;
-  // The gateways would refuse that host's keys, which is right only for a name that is given up.
-  return shared == Overlap::by_default && (is_related || !after.is_default()) &&
-         !derive_scope(to_string(key_scopes(earlier, service).front()), key_scopes(next, successor).front());
+  // Gateways find other keys by themselves. But a retry may get its answer only as the same account.
+  const KeyScope was = key_scopes(earlier, service).front();
+  const KeyScope is = key_scopes(next, successor).front();
+  if (shared == Overlap::by_default)
+    return (is_related || !after.is_default()) && was.has_accounts() &&
+           (was.account_fields != is.account_fields || was.has_subject != is.has_subject);
+  const bool is_new = std::ranges::count(earlier.services, successor.name, &Service::name) == 0;
+  return is_new && is_related && !after.is_default() && share_a_host(before, after) &&
+         share_a_port(before, after) && was.has_subject && !is.has_subject;
 }
 
 bool share_a_gateway(const Origin& one, const Origin& other) {
@@ -96,6 +103,21 @@ void check_key_fields(const std::string& service, const KeySettings& earlier, co
   }
 }
 
+std::string describe_neighbours(const MeshConfig& mesh, const Service& service) {
+  const Clients own = clients_of(mesh, service);
+  std::set<std::string> lines;
+  for (const Service& other : mesh.services) {
+    if (other.endpoint == service.endpoint || other.endpoint.port != service.endpoint.port ||
+        other.hosts.empty() || !uses_ledger(mesh, other))
+      continue;
+    const Clients clients = clients_of(mesh, other);
+    if (!share_a_host(own, clients)) continue;
+    for (const KeyScope& scope : key_scopes(mesh, other))
+      lines.insert(fmt::format("\n{} {} {}", clients.hosts, clients.others_hosts, to_string(scope)));
+  }
+  return fmt::to_string(fmt::join(lines, ""));
+}
+
 /// The settings that make `before` the former scope of `now`.
 std::string former_lines(const KeyScope& before, const KeyScope& now) {
   std::string lines;
@@ -115,13 +137,13 @@ std::string to_string(const KeyScope& scope) {
                      fmt::join(scope.account_fields, " "), scope.has_subject ? "" : "no ");
 }
 
-std::optional<KeyScope> derive_scope(std::string_view text, const KeyScope& own) {
-  const size_t start = text.find(' ') + 1;
-  const std::string service(text.substr(start, text.find(',') - start));
-  for (const KeyScope& scope : {KeyScope{service}, KeyScope{service, own.account_fields, own.has_subject}}) {
-    if (to_string(scope) == text) return scope;
-  }
-  return std::nullopt;
+KeyScope parse_scope(std::string_view text) {
+  const auto between = [&](char opening, char closing) {
+    const size_t start = text.find(opening) + 1;
+    return std::string(text.substr(start, text.find(closing, start) - start));
+  };
+  return {between(' ', ','), absl::StrSplit(between('[', ']'), ' ', absl::SkipEmpty()),
+          !text.ends_with("no client_ca")};
 }
 
 KeySettings key_settings(const MeshConfig& mesh, const std::string& service) {
@@ -153,12 +175,16 @@ std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service)
   return {std::move(present), std::move(former)};
 }
 
+std::uint64_t digest_of_neighbours(const MeshConfig& mesh, const Service& service) {
+  return stable_hash(describe_neighbours(mesh, service)) | 1;
+}
+
 std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const std::string& origin) {
   const Clients clients = clients_of(mesh, service);
   std::string text = fmt::format("{} {} {} {} {}", fmt::join(clients.endpoints, " "), clients.hosts,
                                  clients.others_hosts, origin, key_settings(mesh, service.name).repeat_lost);
   for (const KeyScope& scope : key_scopes(mesh, service)) text += "\n" + to_string(scope);
-  return stable_hash(text) | 1;
+  return stable_hash(text + describe_neighbours(mesh, service)) | 1;
 }
 
 void check_families_share_keys(const MeshConfig& mesh) {
@@ -181,10 +207,13 @@ void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
   check_origin_names(earlier, next);
   for (const Service& service : earlier.services) {
     for (const Service& successor : next.services) {
-      if (!takes_over(earlier, service, next, successor)) continue;
       if (!uses_ledger(earlier, service) || !uses_ledger(next, successor)) continue;
-      check_key_fields(successor.name, key_settings(earlier, service.name),
-                       key_settings(next, successor.name));
+      const bool is_taken_over = takes_over(earlier, service, next, successor);
+      if (is_taken_over ||
+          overlap(clients_of(earlier, service), clients_of(next, successor)) != Overlap::none)
+        check_key_fields(successor.name, key_settings(earlier, service.name),
+                         key_settings(next, successor.name));
+      if (!is_taken_over) continue;
       const std::vector<KeyScope> before = key_scopes(earlier, service);
       const std::vector<KeyScope> after = key_scopes(next, successor);
       // A change that is under way may end or be taken back. Any other must keep the scope that has all keys.

@@ -17,9 +17,7 @@ struct KeyScope {
 
 /// The ledger's roster stores this text, so its form must stay.
 std::string to_string(const KeyScope& scope);
-/// The scope with that text, if a request's account in it follows from that in `own`: it is the same, or
-/// none.
-std::optional<KeyScope> derive_scope(std::string_view text, const KeyScope& own);
+KeyScope parse_scope(std::string_view text);
 
 KeySettings key_settings(const MeshConfig& mesh, const std::string& service);
 bool uses_ledger(const MeshConfig& mesh, const Service& service);
@@ -29,6 +27,9 @@ std::vector<std::string> key_fields_of(const KeySettings& keys);
 
 /// The present scope, and then the former one if the service has one.
 std::vector<KeyScope> key_scopes(const MeshConfig& mesh, const Service& service);
+
+/// Stands for the services that list any of this one's hosts at another address. Never 0.
+std::uint64_t digest_of_neighbours(const MeshConfig& mesh, const Service& service);
 
 /// Stands for every setting that goes into the service's keys and claims at a gateway of this origin. Never
 /// 0.

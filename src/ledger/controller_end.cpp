@@ -1,5 +1,6 @@
 #include "ledger/controller_end.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 namespace seawall::ledger {
@@ -29,6 +30,10 @@ std::uint64_t version_at(std::uint64_t unix_ms) {
 /// which this one started outranks them.
 std::uint64_t least_version_of(const store::Store& store) {
   return version_at(store.first_term().value);
+}
+
+http::Json fields_of(const http::Request& request) {
+  return request.body.empty() ? http::Json::object() : request.json();
 }
 
 }  // namespace
@@ -186,6 +191,15 @@ void ControllerEnd::force_change(const http::Request& request, const http::Respo
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next)
     throw InputError("force would not help: {}", placement.obstacle.empty() ? obstacle : placement.obstacle);
+  // Vouching for a disk loses nothing, and the operator may mean no more than that.
+  if (placement.has_unchecked_disks &&
+      !std::ranges::includes(fields_of(request).value("without", std::set<std::string>()),
+                             placement.given_up)) {
+    throw InputError(
+        "some keys may be known only to {}, and their retries would run again. Start those nodes, or give "
+        "their keys up with --without {}",
+        fmt::join(placement.given_up, " and "), fmt::join(placement.given_up, " "));
+  }
   spdlog::warn("{} forces a change of the ledger's voters, although {}", request.user, obstacle);
   commit(std::move(placement), respond);
 }
@@ -193,12 +207,19 @@ void ControllerEnd::force_change(const http::Request& request, const http::Respo
 void ControllerEnd::force_keys(const http::Request& request, const http::Respond& respond) {
   if (!is_ready()) return respond(Response::error(503, kNotReady));
   PlacementInputs change = inputs_for_order();
-  change.key_record =
-      Registrar::force(station_.roster().key_record(), key_uses_in(change.healths, station_.roster(), true));
+  const Registrar::Forced forced =
+      Registrar::force(station_.roster().key_record(), key_uses_in(change.healths, station_.roster(), true),
+                       fields_of(request).value("service", ""));
+  change.key_record = forced.record;
   Placement placement = place_ranges(station_.roster(), change);
   if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
-  spdlog::warn("{} gives up the keys that no gateway can look up any more", request.user);
-  commit(std::move(placement), respond);
+  spdlog::warn("{} gives up the keys of {}", request.user, forced.given_up);
+  commit(std::move(placement), [this, respond, given_up = forced.given_up](const Response& response) {
+    if (response.status != 200) return respond(response);
+    http::Json ledger = describe();
+    ledger["given_up"] = given_up;
+    respond(Response::json(ledger));
+  });
 }
 
 // Nobody hears of a roster until it is stored, so no two rosters have one version.

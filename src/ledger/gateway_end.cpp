@@ -259,6 +259,8 @@ http::Json GatewayEnd::status() {
     status["state"] = "refuses keys";
     status.emplace("error", editions_.objection());
   }
+  if (const std::string refusal = editions_.refused_hosts(); !refusal.empty())
+    status["refused_hosts"] = refusal;
   if (editions_.lacks_evidence()) status["lacks_proof"] = true;
   status["lost_outcomes"] = lost_outcomes();
   status["claims"] = verdicts_[static_cast<size_t>(Verdict::proceed)];

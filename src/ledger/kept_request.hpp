@@ -1,8 +1,6 @@
 // A copy of a KeyedRequest that outlives the call.
 #pragma once
 
-#include <forward_list>
-
 #include "ledger/request.hpp"
 
 namespace seawall::ledger {
@@ -10,15 +8,13 @@ namespace seawall::ledger {
 class KeptRequest {
  public:
   explicit KeptRequest(KeyedRequest request) : request_(std::move(request)) {
-    for (std::string_view* text : {&request_.service, &request_.key, &request_.account, &request_.credential,
-                                   &request_.method, &request_.target, &request_.body, &request_.host,
-                                   &request_.former_service, &request_.former_account, &request_.cookies})
-      keep(*text);
-    for (std::string_view& text : request_.earlier_credentials) keep(text);
-    for (Scope& scope : request_.shared_scopes) {
-      keep(scope.service);
-      keep(scope.account);
-    }
+    size_t size = 0;
+    for_each_text([&](std::string_view text) { size += text.size(); });
+    texts_.reserve(size);
+    for_each_text([this](std::string_view& text) {
+      const size_t start = texts_.size();
+      text = std::string_view(texts_.append(text)).substr(start);
+    });
   }
   KeptRequest(const KeptRequest&) = delete;
   KeptRequest& operator=(const KeptRequest&) = delete;
@@ -26,9 +22,16 @@ class KeptRequest {
   [[nodiscard]] const KeyedRequest& get() const { return request_; }
 
  private:
-  void keep(std::string_view& text) { text = texts_.emplace_front(text); }
+  template <class Visit>
+  void for_each_text(const Visit& visit) {
+    for (std::string_view* text :
+         {&request_.service, &request_.key, &request_.account, &request_.credential, &request_.method,
+          &request_.target, &request_.body, &request_.host, &request_.fields, &request_.cookies})
+      visit(*text);
+    for (std::string_view& text : request_.earlier_credentials) visit(text);
+  }
 
-  std::forward_list<std::string> texts_;
+  std::string texts_;
   KeyedRequest request_;
 };
 

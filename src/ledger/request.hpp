@@ -14,13 +14,17 @@ constexpr size_t kMaxKeyBytes = 255;
 /// A longer answer reaches its client but is not stored; a repeat gets Verdict::answer_withheld.
 constexpr size_t kMaxAnswerBytes = size_t{1} << 20;
 
-/// A set of keys.
-struct Scope {
-  std::string_view service;
-  std::string_view account;
-  bool always_claims = true;  ///< Otherwise a key is claimed here only if it is in use here.
+/// A client may put its key in quotes, which are no part of it.
+inline std::string_view without_quotes(std::string_view key) {
+  return key.size() > 1 && key.starts_with('"') && key.ends_with('"') ? key.substr(1, key.size() - 2) : key;
+}
 
-  bool operator==(const Scope& other) const { return service == other.service && account == other.account; }
+/// A name by which a client's certificate may hold keys.
+struct KeyHolder {
+  std::string name;
+  bool always_claims = true;  ///< Otherwise a key is claimed under it only if it is in use there.
+
+  bool operator==(const KeyHolder&) const = default;
 };
 
 /// The views need only last for the call. None of this is stored in the clear.
@@ -37,9 +41,8 @@ struct KeyedRequest {
   std::string_view target;
   std::string_view body;  ///< The decoded body, or a digest of it if that is how the proxy always passes it.
   std::string_view host;
-  /// If a service is given, the key is claimed under these two as well, where earlier attempts may be.
-  std::string_view former_service;
-  std::string_view former_account;
+  /// Lines of `name:value`, with names in lower case. They give its account in other scopes.
+  std::string_view fields;
   /// config::key_edition() of the settings by which it was read and will be sent, or 0 for the present ones.
   std::uint64_t edition = 0;
   bool is_partial = false;  ///< `body` covers only its start.
@@ -50,8 +53,8 @@ struct KeyedRequest {
   bool may_seek_challenge = false;
   /// It claims nothing. Its verdict is `mismatch` only if nothing holds the key.
   bool only_looks = false;
-  /// Those of the certificate's further names, and of its subject alone, which releases up to 0.3.0 used.
-  std::vector<Scope> shared_scopes;
+  /// Each name of its certificate, and then the subject alone, which releases up to 0.3.0 used.
+  std::vector<KeyHolder> holders;
 
   bool operator==(const KeyedRequest&) const = default;
 };

@@ -71,13 +71,13 @@ def test_a_new_name_soon_takes_no_keys_from_the_default_service():
     assert pay(mesh, "shop.example", "before") == "200 replay"
 
 
-@pytest.mark.parametrize("lines, repeat", [("", "200 replay"), (ACCOUNTS, "503 ledger_unavailable")], ids=["no_accounts", "own_accounts"])
-def test_the_default_service_does_not_run_the_retry_of_a_name_that_was_removed(lines, repeat):
+@pytest.mark.parametrize("lines", ["", ACCOUNTS], ids=["no_accounts", "own_accounts"])
+def test_the_default_service_does_not_run_the_retry_of_a_name_that_was_removed(lines):
     mesh = Mesh(services=[Service(), named("shop", "*.shop.example")], extra=f"[gateway.service.shop]\n{lines}").up()
     require(pay(mesh, "eu.shop.example", "order") == "200", "the payment failed")
     mesh.services, mesh.extra = [Service()], ""
     change(mesh)
-    assert pay(mesh, "eu.shop.example", "order") == repeat
+    assert pay(mesh, "eu.shop.example", "order") == "200 replay"
     assert mesh.runs("order") == 1
     assert pay(mesh, "pay.example", "order") == "200"
 

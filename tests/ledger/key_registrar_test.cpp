@@ -84,10 +84,16 @@ TEST_F(KeyRegistrar, TheSecretThatMostGatewaysHaveGetsIn) {
   EXPECT_FALSE(admits(old_way));
 }
 
+TEST_F(KeyRegistrar, VouchingForTheSecretGivesUpNoFormerScope) {
+  record = Registrar::force(record, {both_ways}).record;
+  EXPECT_TRUE(admits(both_ways));
+  EXPECT_FALSE(admits(new_way));
+}
+
 TEST_F(KeyRegistrar, ForceGivesUpOnlyWhatNoGatewayUses) {
   run(1s, {old_way});
   EXPECT_THROW(Registrar::force(record, {old_way, new_way}), InputError);
-  record = Registrar::force(record, {both_ways});
+  record = Registrar::force(record, {both_ways}).record;
   EXPECT_TRUE(admits(new_way));
 }
 

@@ -17,11 +17,6 @@ constexpr Duration kNotableWait = 250ms;
 constexpr std::uint32_t kMostHops = 2;
 
 ledger::KeyedRequest keyed_request(std::string_view service, const proxy::Keyed& keyed, bool is_partial) {
-  std::vector<ledger::Scope> shared_scopes;
-  shared_scopes.reserve(keyed.shared_scopes.size());
-  for (const proxy::Keyed::Scope& scope : keyed.shared_scopes)
-    shared_scopes.push_back(
-        {scope.service.empty() ? service : scope.service, scope.account, scope.always_claims});
   return {.service = service,
           .key = keyed.key,
           .account = keyed.account,
@@ -30,14 +25,13 @@ ledger::KeyedRequest keyed_request(std::string_view service, const proxy::Keyed&
           .target = keyed.target,
           .body = keyed.body_digest,
           .host = keyed.host,
-          .former_service = keyed.former_service,
-          .former_account = keyed.former_account,
+          .fields = keyed.fields,
           .edition = keyed.edition,
           .is_partial = is_partial,
           .earlier_credentials = {keyed.earlier_credentials.begin(), keyed.earlier_credentials.end()},
           .cookies = keyed.cookies,
           .may_seek_challenge = keyed.may_seek_challenge,
-          .shared_scopes = std::move(shared_scopes)};
+          .holders = keyed.holders};
 }
 
 bool reaches_most_gateways(node::ShardNode& node) {

@@ -44,6 +44,7 @@ struct Decision {
   std::optional<Claim> claim;  ///< With Verdict::proceed.
   std::string answer;          ///< With Verdict::replay.
   std::string origin;          ///< With Verdict::run_elsewhere. Any of its gateways can claim the key.
+  bool is_unrelated = false;   ///< With Verdict::mismatch: both the host and the content differ.
 };
 
 }  // namespace seawall::ledger

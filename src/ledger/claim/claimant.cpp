@@ -95,18 +95,22 @@ void Claimant::seek_evidence(const KeyedRequest& request) {
   flush_.request();
 }
 
+void Claimant::refuse(std::function<void(Decision)> on_decision) {
+  post(loop_, lifetime_.guard([this, claim = Case{.on_decision = std::move(on_decision)}] {
+    conclude(claim, Verdict::unavailable, {});
+    on_work();
+  }));
+}
+
 void Claimant::claim(const KeyedRequest& request, std::function<void(Decision)> on_decision) {
   const Instant now = Clock::now();
   const KeyEditions::Edition* edition = editions_.admit(request);
   if (edition == nullptr) {
     seek_evidence(request);
-    return post(loop_, lifetime_.guard([this, claim = Case{.on_decision = std::move(on_decision)}] {
-      conclude(claim, Verdict::unavailable, {});
-      on_work();
-    }));
+    return refuse(std::move(on_decision));
   }
   Attempt attempt{.key = keyring_.key_of(request),
-                  .origin = edition->origin,
+                  .origin = edition->origin_under(request.service),
                   .request = request.only_looks ? Request::look : Request::claim};
   attempt.set_binding(keyring_.binding_of(request));
   std::vector<std::string> earlier_bindings;
@@ -253,9 +257,12 @@ void Claimant::repeat(Case claim, Finding finding) {
   });
   const std::optional<OriginId> origin =
       finding.majority_heard && is_same_request ? origin_for_repeat(finding.rivals) : std::nullopt;
-  if (!origin || name_of(*origin).empty() || claim.attempt.request == Request::repeat)
-    return conclude(claim, Verdict::outcome_lost, {});
-  if (origin != claim.attempt.origin) return conclude(claim, Verdict::run_elsewhere, std::move(finding));
+  if (!origin || claim.attempt.request == Request::repeat) return conclude(claim, Verdict::outcome_lost, {});
+  if (origin != claim.attempt.origin) {
+    const bool is_of_this_service = !name_of(*origin).empty() && !name_of(claim.attempt.origin).empty();
+    return conclude(claim, is_of_this_service ? Verdict::run_elsewhere : Verdict::outcome_lost,
+                    std::move(finding));
+  }
   claim.attempt.request = Request::repeat;
   try_claim(std::move(claim));
 }
@@ -274,6 +281,8 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
     flush_.request();
   }
   Decision decision{.verdict = verdict};
+  if (const Attempt* rival = verdict == Verdict::mismatch ? leading_attempt(finding.rivals) : nullptr)
+    decision.is_unrelated = Keyring::are_unrelated(rival->binding(), claim.attempt.binding());
   if (finding.won) decision.claim.emplace(weak_from_this(), std::move(*finding.won));
   if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
   if (verdict == Verdict::run_elsewhere) decision.origin = name_of(leading_attempt(finding.rivals)->origin);

@@ -41,6 +41,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
 
   /// In its present scope alone. Calls back exactly once, within a few seconds and never before it returns.
   void claim(const KeyedRequest& request, std::function<void(Decision)> on_decision);
+  /// Calls back as claim() does, with Verdict::unavailable.
+  void refuse(std::function<void(Decision)> on_decision);
   void look_up(const Key& key, Owner::OnFinding on_finding);
   /// Encrypts the answer, if the state is answered.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});

@@ -8,7 +8,8 @@
 #include "base/time.hpp"
 #include "config/mesh_config.hpp"
 #include "ledger/attempt.hpp"
-#include "ledger/keys/moved_hosts.hpp"
+#include "ledger/keys/other_scopes.hpp"
+#include "ledger/request.hpp"
 
 namespace seawall::ledger {
 
@@ -16,14 +17,23 @@ class KeyEditions {
  public:
   struct Edition {
     KeyUse use;
-    config::KeyScope scope;  ///< The present one.
-    MovedHosts moved_hosts;
-    OriginId origin;  ///< Whose applications it sends to.
+    std::vector<config::KeyScope> scopes;  ///< The present one first.
+    std::vector<OtherScopes> others;
+    std::set<std::string, std::less<>> own_names;  ///< Its name, and a former one that no other service has.
+    OriginId origin;                               ///< Whose applications it sends to.
     bool repeat_lost = false;
     bool is_present = false;
     bool conflicts = false;
     bool was_used = false;
+    bool awaits_record = true;  ///< It may have stored keys, and the record does not say so yet.
+    /// Meanwhile it takes keys only for the hosts of these, if there are any. Another gateway may have given
+    /// any other host to a service that this one has never heard of.
+    std::vector<config::Clients> recorded_clients;
     Instant in_use_until;
+
+    /// What a claim under that service's name records. Under another's it is no origin's id, so that
+    /// `repeat_lost` never sends one service's request to the other's application.
+    [[nodiscard]] OriginId origin_under(std::string_view service) const;
   };
 
   /// What this gateway knows of its secret. It counts only while the record is empty, as it is after an
@@ -50,6 +60,10 @@ class KeyEditions {
 
   /// Null if the request must be refused. An edition is never deleted.
   const Edition* admit(const KeyedRequest& request);
+  /// Null if no such service uses the ledger.
+  [[nodiscard]] const Edition* find_present(std::string_view service) const;
+  /// Changes whenever any edition's `others` may have.
+  [[nodiscard]] std::uint64_t version() const { return version_; }
   /// Those that have admitted a request since the last call. The supervisor notes the uses of all owners.
   std::vector<std::uint64_t> take_used();
   void note_use(std::uint64_t edition, Instant now);
@@ -64,9 +78,14 @@ class KeyEditions {
   [[nodiscard]] bool has_other_secret() const;
   /// Why requests are refused under the present settings, or empty.
   [[nodiscard]] const std::string& objection() const { return objection_; }
+  /// Why the requests for some hosts are, or empty.
+  [[nodiscard]] std::string refused_hosts() const;
 
  private:
   [[nodiscard]] KeyUse use_of(const config::MeshConfig& mesh, const config::Service& service) const;
+  [[nodiscard]] std::vector<KeyUse> present_uses() const;
+  /// With this gateway's own uses that the controllers have yet to enter.
+  [[nodiscard]] KeyRecord whole_record() const;
   void review();
 
   std::uint64_t secret_;
@@ -74,6 +93,7 @@ class KeyEditions {
   KeyRecord record_;
   std::map<std::uint64_t, Edition> editions_;  ///< By config::key_edition().
   std::string objection_;
+  std::uint64_t version_ = 0;
 };
 
 }  // namespace seawall::ledger

@@ -1,9 +1,12 @@
 #include "ledger/keys/key_registrar.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
+#include "ledger/keys/other_scopes.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -12,6 +15,20 @@ namespace {
 constexpr int kAgeSteps = 32;
 /// After a longer pause another controller may have led.
 constexpr Duration kLongestPause = 2s;
+
+/// Of new uses that conflict, the one that most gateways have gets in.
+void add_newcomers(KeyRecord& record, const std::vector<KeyUse>& reported) {
+  std::map<std::string, int> reporters;
+  for (const KeyUse& use : reported) ++reporters[use.SerializeAsString()];
+  for (const KeyRecord::Entry& entry : record.entries()) reporters.erase(entry.use().SerializeAsString());
+  std::vector<std::pair<std::string, int>> newcomers(reporters.begin(), reporters.end());
+  std::ranges::sort(newcomers, std::greater(), [](const auto& newcomer) { return newcomer.second; });
+  for (const auto& [name, count] : newcomers) {
+    KeyUse use;
+    if (use.ParseFromString(name) && find_conflict(record, use) == nullptr)
+      *record.add_entries()->mutable_use() = std::move(use);
+  }
+}
 
 /// A service that enters with former_ lines has a past that the record lacks: it had another name and
 /// address, or ran under a release without a record. So its former scope is entered alone too, and ages from
@@ -38,6 +55,59 @@ bool is_empty(const Healths& healths, const Layout& layout) {
   return empty.all();
 }
 
+/// A recorded use that no gateway reports any more.
+struct EndedUse {
+  KeyUse use;
+  bool causes_refusal = false;
+  bool is_sought = false;  ///< Gateways find its keys only by its entry.
+  bool has_other_secret = false;
+};
+
+std::vector<EndedUse> find_ended_uses(const KeyRecord& record, const std::vector<KeyUse>& reported) {
+  std::vector<KeyUse> uses;
+  for (const KeyUse& use : reported) {
+    if (!is_among(use, uses)) uses.push_back(use);
+  }
+  std::vector<EndedUse> ended;
+  for (const KeyRecord::Entry& entry : record.entries()) {
+    if (!is_among(entry.use(), uses)) ended.push_back({entry.use()});
+  }
+  for (const KeyUse& use : uses) {
+    const std::vector<OtherScopes> others = find_other_scopes(record, uses, use);
+    for (EndedUse& one : ended) {
+      one.causes_refusal |= conflict(one.use, use);
+      one.has_other_secret |= one.use.secret() != use.secret();
+      for (const OtherScopes& other : others) {
+        if (!is_same(other.use, one.use) || conflict(one.use, use)) continue;
+        one.causes_refusal |= other.refuses(use);
+        one.is_sought |= other.is_near && !other.scopes.empty();
+      }
+    }
+  }
+  return ended;
+}
+
+std::vector<KeyUse> choose_uses_to_strike(std::vector<EndedUse> ended, const std::string& service) {
+  if (!service.empty())
+    std::erase_if(ended, [&](const EndedUse& one) { return one.use.service() != service; });
+  if (std::ranges::any_of(ended, &EndedUse::causes_refusal))
+    std::erase_if(ended, std::not_fn(&EndedUse::causes_refusal));
+  std::vector<KeyUse> uses;
+  std::set<std::string> described;
+  bool needs_choice = false;
+  for (const EndedUse& one : ended) {
+    uses.push_back(one.use);
+    described.insert(describe_hosts(one.use));
+    needs_choice |= one.is_sought || (!one.has_other_secret && one.use.service() != uses.front().service());
+  }
+  if (needs_choice && service.empty())
+    throw InputError(
+        "this would give up the keys of {}, and their retries would run again. If you mean that, name the "
+        "service with --service",
+        fmt::join(described, " and "));
+  return uses;
+}
+
 }  // namespace
 
 std::vector<KeyUse> key_uses_in(const Healths& healths, const Roster& roster, bool force) {
@@ -56,13 +126,11 @@ KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& 
   const Duration pause = now - std::exchange(reviewed_, now);
   auto unrecorded = std::exchange(unrecorded_, {});
   const bool keys_age = ledger_runs && !reported.empty();
-  std::map<std::string, int> reporters;
-  for (const KeyUse& use : reported) ++reporters[use.SerializeAsString()];
 
   KeyRecord next;
   for (KeyRecord::Entry entry : record.entries()) {
     const std::string name = entry.use().SerializeAsString();
-    if (reporters.erase(name) > 0) {
+    if (is_among(entry.use(), reported)) {
       entry.clear_unused_s();
     } else {
       Duration more = pause > kLongestPause ? Duration() : unrecorded[name] + (keys_age ? pause : 0s);
@@ -76,33 +144,32 @@ KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& 
     *next.add_entries() = std::move(entry);
   }
 
-  // Of new ones that conflict, the one that most gateways have gets in.
-  std::vector<std::pair<std::string, int>> newcomers(reporters.begin(), reporters.end());
-  std::ranges::sort(newcomers, std::greater(), [](const auto& newcomer) { return newcomer.second; });
   const int first_newcomer = next.entries_size();
-  for (const auto& [name, count] : newcomers) {
-    KeyUse use;
-    if (use.ParseFromString(name) && find_conflict(next, use) == nullptr)
-      *next.add_entries()->mutable_use() = std::move(use);
-  }
+  add_newcomers(next, reported);
   add_unrecorded_pasts(next, first_newcomer);
   return next;
 }
 
-KeyRecord Registrar::force(const KeyRecord& record, const std::vector<KeyUse>& reported) {
-  KeyRecord next = Registrar().review(record, reported, -1s, false, Instant());
-  const auto is_kept = [&](const KeyRecord::Entry& entry) {
-    return std::ranges::any_of(reported, [&](const KeyUse& use) {
-      return use.SerializeAsString() == entry.use().SerializeAsString();
-    });
-  };
-  if (record.entries().empty() ? reported.empty() : std::ranges::all_of(record.entries(), is_kept))
+Registrar::Forced Registrar::force(const KeyRecord& record, const std::vector<KeyUse>& reported,
+                                   const std::string& service) {
+  if (reported.empty()) throw InputError("force would not help: no gateway has said how it makes keys");
+  const std::vector<KeyUse> struck = choose_uses_to_strike(find_ended_uses(record, reported), service);
+  if (struck.empty() && !record.entries().empty())
     throw InputError(
-        "force would not help: gateways still make keys in each way that the ledger has recorded");
-  // Not even a newcomer's past stays.
-  const auto pasts = std::ranges::find_if_not(*next.mutable_entries(), is_kept);
-  next.mutable_entries()->erase(pasts, next.entries().end());
-  return next;
+        "force would not help: gateways still make keys in each way that the ledger has recorded{}",
+        service.empty() ? "" : " for " + service);
+  Forced forced;
+  for (const KeyRecord::Entry& entry : record.entries()) {
+    if (is_among(entry.use(), struck)) {
+      forced.given_up.insert(describe_hosts(entry.use()));
+    } else {
+      *forced.record.add_entries() = entry;
+    }
+  }
+  add_newcomers(forced.record, reported);
+  // Here the operator has only vouched for the secret.
+  if (record.entries().empty()) add_unrecorded_pasts(forced.record, 0);
+  return forced;
 }
 
 }  // namespace seawall::ledger

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "base/time.hpp"
@@ -22,8 +23,15 @@ class Registrar {
   KeyRecord review(const KeyRecord& record, const std::vector<KeyUse>& reported, Duration retention,
                    bool ledger_runs, Instant now);
 
-  /// The record as it would be a retention later. Throws InputError if all of it is still in use.
-  static KeyRecord force(const KeyRecord& record, const std::vector<KeyUse>& reported);
+  struct Forced {
+    KeyRecord record;
+    std::set<std::string> given_up;  ///< By describe_hosts().
+  };
+  /// Strikes the uses that have ended and make gateways refuse requests. If there are none, it strikes those
+  /// that only stand in the way of a later edit. With `service`, it strikes that one's alone. Throws
+  /// InputError if there is nothing to strike, or if the operator must choose.
+  static Forced force(const KeyRecord& record, const std::vector<KeyUse>& reported,
+                      const std::string& service = "");
 
  private:
   std::map<std::string, Duration> unrecorded_;  ///< By use: what has yet to be added to its unused_s.

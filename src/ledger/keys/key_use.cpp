@@ -20,6 +20,20 @@ void set_clients(KeyUse& use, const config::Clients& clients) {
   use.mutable_others_hosts()->Assign(clients.others_hosts.begin(), clients.others_hosts.end());
 }
 
+std::vector<config::KeyScope> scopes_in(const KeyUse& use) {
+  std::vector<config::KeyScope> scopes(use.scopes_size());
+  std::ranges::transform(use.scopes(), scopes.begin(), config::parse_scope);
+  return scopes;
+}
+
+bool is_same(const KeyUse& one, const KeyUse& other) {
+  return one.service() == other.service() && one.SerializeAsString() == other.SerializeAsString();
+}
+
+bool is_among(const KeyUse& use, const std::vector<KeyUse>& uses) {
+  return std::ranges::any_of(uses, [&](const KeyUse& other) { return is_same(use, other); });
+}
+
 bool has_same_clients(const KeyUse& one, const KeyUse& other) {
   return config::overlap(clients_in(one), clients_in(other)) == config::Overlap::certain;
 }
@@ -28,12 +42,20 @@ bool share_a_scope(const KeyUse& one, const KeyUse& other) {
   return std::ranges::find_first_of(one.scopes(), other.scopes()) != one.scopes().end();
 }
 
+bool conflict(const KeyUse& recorded, const KeyUse& use) {
+  return recorded.secret() != use.secret() ||
+         (has_same_clients(recorded, use) && !share_a_scope(recorded, use));
+}
+
 const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use) {
-  const auto found = std::ranges::find_if(record.entries(), [&](const KeyRecord::Entry& entry) {
-    const KeyUse& other = entry.use();
-    return other.secret() != use.secret() || (has_same_clients(other, use) && !share_a_scope(other, use));
-  });
+  const auto found = std::ranges::find_if(
+      record.entries(), [&](const KeyRecord::Entry& entry) { return conflict(entry.use(), use); });
   return found == record.entries().end() ? nullptr : &*found;
+}
+
+std::string describe_hosts(const KeyUse& use) {
+  if (!use.hosts().empty()) return fmt::format("{} ({})", use.service(), fmt::join(use.hosts(), " "));
+  return fmt::format("{} (the default at {})", use.service(), fmt::join(use.endpoints(), " "));
 }
 
 std::string describe_conflict(const KeyUse& recorded, const KeyUse& use) {

@@ -105,6 +105,14 @@ bool Keyring::same_content(std::string_view binding, std::string_view other) {
   return binding.substr(0, size) == other.substr(0, size);
 }
 
+bool Keyring::same_host(std::string_view binding, std::string_view other) {
+  return binding.substr(kContentBytes, kHostBytes) == other.substr(kContentBytes, kHostBytes);
+}
+
+bool Keyring::are_unrelated(std::string_view binding, std::string_view other) {
+  return !same_host(binding, other) && binding.substr(0, kContentBytes) != other.substr(0, kContentBytes);
+}
+
 bool Keyring::same_credential(std::string_view binding, std::string_view other) {
   constexpr size_t kStart = kContentBytes + kHostBytes;
   return covers_all_fields(binding) && covers_all_fields(other) &&

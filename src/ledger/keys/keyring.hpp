@@ -29,6 +29,9 @@ class Keyring {
   /// Identifies the request's content, and apart from that its credential.
   [[nodiscard]] std::string binding_of(const KeyedRequest& request) const;
   static bool same_content(std::string_view binding, std::string_view other);
+  static bool same_host(std::string_view binding, std::string_view other);
+  /// Whether they differ in the host, and in the method, target or body too.
+  static bool are_unrelated(std::string_view binding, std::string_view other);
   static bool same_credential(std::string_view binding, std::string_view other);
   static bool has_account(std::string_view binding);
   /// False for a binding from the first release, which covered no host and only some fields. Nothing shows

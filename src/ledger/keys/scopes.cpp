@@ -1,7 +1,10 @@
 #include "ledger/keys/scopes.hpp"
 
+#include <ranges>
+
 #include "ledger/claim/claimant.hpp"
 #include "ledger/kept_request.hpp"
+#include "ledger/keys/key_account.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -19,61 +22,142 @@ Decision combine(Decision present, Decision earlier) {
   return present;
 }
 
-/// One request's decisions, the present scope's first. A shared scope that lacks the key gives none.
-struct Decisions {
-  std::vector<std::optional<Decision>> by_scope;
-  std::function<void(Decision)> on_all;
-  size_t heard = 0;
-
-  void add(size_t index, std::optional<Decision> decision) {
-    by_scope[index] = std::move(decision);
-    if (++heard < by_scope.size()) return;
-    Decision all = std::move(*by_scope.front());
-    for (std::optional<Decision>& earlier : std::span(by_scope).subspan(1)) {
-      if (earlier) all = combine(std::move(all), std::move(*earlier));
-    }
-    on_all(std::move(all));
+std::string account_in(const config::KeyScope& rule, const std::string& holder, std::string_view fields) {
+  AccountFields found;
+  for (const auto part : std::views::split(rule.account_fields.empty() ? "" : fields, '\n')) {
+    const std::string_view line(part.begin(), part.end());
+    const std::string_view name = line.substr(0, line.find(':'));
+    if (std::ranges::count(rule.account_fields, name) > 0)
+      found.emplace_back(name, line.substr(name.size() + 1));
   }
-};
-
-void claim_if_used(Claimant& claimant, KeyedRequest request,
-                   std::function<void(std::optional<Decision>)> on_decision) {
-  const auto kept = std::make_shared<KeptRequest>(request);
-  request.only_looks = true;
-  claimant.claim(request, [&claimant, kept, on_decision = std::move(on_decision)](Decision found) {
-    if (found.verdict == Verdict::mismatch) return on_decision(std::nullopt);
-    if (found.verdict == Verdict::unavailable) return on_decision(std::move(found));
-    claimant.claim(kept->get(), on_decision);
-  });
+  return account_text(rule.has_subject ? holder : "", found, rule.account_fields.size());
 }
 
+void add_scope(std::vector<Scope>& scopes, Scope scope) {
+  const auto equal = std::ranges::find(scopes, scope);
+  if (equal == scopes.end()) return scopes.push_back(std::move(scope));
+  equal->always_claims |= scope.always_claims;
+}
+
+/// One request's claims in all its scopes.
+class Search : public std::enable_shared_from_this<Search> {
+ public:
+  Search(Claimant& claimant, const KeyEditions::Edition& edition, const KeyedRequest& request,
+         std::function<void(Decision)> on_decision)
+      : claimant_(claimant), edition_(edition), request_(request), on_decision_(std::move(on_decision)) {}
+
+  /// All at once, so that further scopes cost no round trip.
+  void try_new_scopes() {
+    version_ = claimant_.editions().version();
+    auto scopes = scopes_of(edition_, request_.get(), request_.get().host);
+    if (!scopes) return claimant_.refuse(std::move(on_decision_));
+    for (Scope& scope : *scopes) {
+      const auto tried = std::ranges::find(tries_, scope, &Try::scope);
+      const size_t index = tried - tries_.begin();
+      if (tried == tries_.end()) {
+        tries_.push_back({std::move(scope)});
+      } else if (tried->scope.always_claims || tried->decision || !scope.always_claims) {
+        continue;
+      } else {
+        tried->scope.always_claims = true;
+      }
+      ++awaited_;
+      tries_[index].scope.always_claims ? claim(index) : claim_if_used(index);
+    }
+    if (awaited_ == 0) conclude();
+  }
+
+ private:
+  struct Try {
+    Scope scope;
+    std::optional<Decision> decision;  ///< None from a scope that is only read, and lacks the request.
+  };
+
+  [[nodiscard]] KeyedRequest request_in(size_t index) const {
+    KeyedRequest request = request_.get();
+    request.service = tries_[index].scope.rule.service;
+    request.account = tries_[index].scope.account;
+    return request;
+  }
+
+  void claim(size_t index) {
+    claimant_.claim(request_in(index), [self = shared_from_this(), index](Decision decision) {
+      const Scope& scope = self->tries_[index].scope;
+      if (decision.is_unrelated && scope.is_anothers && !scope.always_claims) return self->hear(index, {});
+      self->hear(index, std::move(decision));
+    });
+  }
+
+  void claim_if_used(size_t index) {
+    KeyedRequest request = request_in(index);
+    request.only_looks = true;
+    claimant_.claim(request, [self = shared_from_this(), index](Decision found) {
+      if (found.verdict == Verdict::mismatch) return self->hear(index, {});
+      if (found.verdict == Verdict::unavailable) return self->hear(index, std::move(found));
+      self->claim(index);
+    });
+  }
+
+  void hear(size_t index, std::optional<Decision> decision) {
+    tries_[index].decision = std::move(decision);
+    if (--awaited_ > 0) return;
+    // A gateway with an old roster hears the record only on the way to its votes.
+    tries_.front().decision->claim&& version_ != claimant_.editions().version() ? try_new_scopes()
+                                                                                : conclude();
+  }
+
+  void conclude() {
+    Decision all = *std::exchange(tries_.front().decision, {});
+    for (Try& earlier : tries_) {
+      if (earlier.decision) all = combine(std::move(all), *std::exchange(earlier.decision, {}));
+    }
+    on_decision_(std::move(all));
+  }
+
+  Claimant& claimant_;
+  const KeyEditions::Edition& edition_;
+  KeptRequest request_;
+  std::function<void(Decision)> on_decision_;
+  std::vector<Try> tries_;
+  size_t awaited_ = 0;
+  std::uint64_t version_ = 0;
+};
+
 }  // namespace
+
+std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition, const KeyedRequest& request,
+                                            std::optional<std::string_view> host) {
+  static const std::vector<KeyHolder> no_certificate(1);
+  std::vector<Scope> scopes;
+  scopes.push_back({edition.scopes.front(), std::string(request.account)});
+  const std::span holders(request.holders.empty() ? no_certificate : request.holders);
+  const auto add = [&](const config::KeyScope& rule, size_t first_holder, bool always_claims,
+                       bool is_anothers) {
+    for (const KeyHolder& holder : holders.subspan(first_holder))
+      add_scope(scopes, {rule, account_in(rule, holder.name, request.fields),
+                         always_claims && holder.always_claims, is_anothers});
+  };
+  add(edition.scopes.front(), 1, true, false);
+  if (edition.scopes.size() > 1) add(edition.scopes.back(), 0, true, false);
+  if (edition.others.empty() && edition.recorded_clients.empty()) return scopes;
+
+  const std::string name = config::host_in(host.value_or(""));
+  const auto gets_host = [&](const config::Clients& clients) { return clients.gets(name); };
+  if (host && !edition.recorded_clients.empty() && std::ranges::none_of(edition.recorded_clients, gets_host))
+    return std::nullopt;
+  for (const OtherScopes& other : edition.others) {
+    if (host && !other.may_hold(name)) continue;
+    if (host && other.scopes.empty()) return std::nullopt;
+    for (const config::KeyScope& rule : other.scopes) add(rule, 0, other.always_claims, true);
+  }
+  return scopes;
+}
 
 void claim_in_all_scopes(Claimant& claimant, const KeyedRequest& request,
                          std::function<void(Decision)> on_decision) {
   const KeyEditions::Edition* edition = claimant.editions().admit(request);
-  const auto moved =
-      edition != nullptr ? edition->moved_hosts.scopes_of(request).value() : std::vector<Scope>();
-  if (request.former_service.empty() && request.shared_scopes.empty() && moved.empty())
-    return claimant.claim(request, std::move(on_decision));
-  std::vector<Scope> scopes{{request.service, request.account}};
-  const auto add_scope = [&](const Scope& scope) {
-    if (!scope.service.empty() && std::ranges::count(scopes, scope) == 0) scopes.push_back(scope);
-  };
-  add_scope({request.former_service, request.former_account});
-  std::ranges::for_each(request.shared_scopes, add_scope);
-  std::ranges::for_each(moved, add_scope);
-
-  // All at once, so that they cost no round trip.
-  const auto decisions = std::make_shared<Decisions>(std::vector<std::optional<Decision>>(scopes.size()),
-                                                     std::move(on_decision));
-  for (size_t i = 0; i < scopes.size(); ++i) {
-    KeyedRequest scoped = request;
-    scoped.service = scopes[i].service;
-    scoped.account = scopes[i].account;
-    const auto gather = std::bind_front(&Decisions::add, decisions, i);
-    scopes[i].always_claims ? claimant.claim(scoped, gather) : claim_if_used(claimant, scoped, gather);
-  }
+  if (edition == nullptr) return claimant.claim(request, std::move(on_decision));
+  std::make_shared<Search>(claimant, *edition, request, std::move(on_decision))->try_new_scopes();
 }
 
 }  // namespace seawall::ledger

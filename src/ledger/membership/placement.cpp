@@ -27,6 +27,7 @@ class Placer {
     for (const auto& [node, health] : inputs.healths) {
       if (health.run() != 0 && health.complete_size() == kRangeCount)
         voters_[node] = {&health, decode_ranges(health.whole_ranges())};
+      result_.has_unchecked_disks |= !health.awaited_keepers().empty();
     }
   }
 
@@ -195,6 +196,8 @@ class Placer {
       history = history_of_unknown(heard, spare_term());
       history.terms.push_back(std::move(wanted));
       result_.waived_ranges += inputs_.force ? 1 : 0;
+      for (const NodeId node : may_be_known ? std::set<NodeId>() : unheard)
+        result_.given_up.insert(name_of(node));
     } else if (!history.decides(witnesses)) {
       ++result_.stuck_ranges;
       result_.lost[range] = has_quorum && unheard.empty();
@@ -223,18 +226,20 @@ class Placer {
   void describe_stuck(bool is_first) {
     std::set<std::string> names;
     for (const NodeId node : awaited_) names.insert(name_of(node));
+    const std::string awaited = fmt::format("some keys may be known only to {}", fmt::join(names, " and "));
     if (result_.lost.any()) {
       result_.obstacle = fmt::format(
           "{}, so {} of {} ranges refuse requests for one retention, or until "
           "`seawall ledger force-change` lets retries with those keys run again",
           is_loss_certain_ ? "too many disks have lost keys" : describe_unchecked(), result_.lost.count(),
           kRangeCount);
+      if (!names.empty()) result_.obstacle += "; and " + awaited;
     } else if (names.empty()) {
       result_.obstacle = "too few seats have a voter that can take keys";
     } else if (is_first) {
       result_.obstacle = *names.begin() + " is not up";
     } else {
-      result_.obstacle = fmt::format("some keys may be known only to {}", fmt::join(names, " and "));
+      result_.obstacle = awaited;
     }
   }
 

@@ -23,12 +23,14 @@ struct Absence {
 using Absences = std::map<NodeId, Absence>;
 
 struct Placement {
-  std::optional<Roster> next;  ///< With its version, if anything changes.
-  std::string obstacle;        ///< What the ledger is waiting for, in words for an operator.
-  size_t stuck_ranges = 0;     ///< They refuse claims.
-  size_t moving_ranges = 0;    ///< A voter is still copying them.
-  size_t waived_ranges = 0;    ///< In `next` they go on without keys that they may have had.
-  RangeSet lost;               ///< Stuck although all their nodes are up: too many disks have lost keys.
+  std::optional<Roster> next;      ///< With its version, if anything changes.
+  std::string obstacle;            ///< What the ledger is waiting for, in words for an operator.
+  size_t stuck_ranges = 0;         ///< They refuse claims.
+  size_t moving_ranges = 0;        ///< A voter is still copying them.
+  size_t waived_ranges = 0;        ///< In `next` they go on without keys that they may have had.
+  RangeSet lost;                   ///< Stuck although all their nodes are up: too many disks have lost keys.
+  std::set<std::string> given_up;  ///< The nodes that are down, and alone may know keys of waived ranges.
+  bool has_unchecked_disks = false;
 };
 
 struct PlacementInputs {

@@ -2,8 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "ledger/resolve/key_search.hpp"
-#include "ledger/resolve/key_view.hpp"
+#include "ledger/resolve/named_views.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -11,18 +10,10 @@ namespace {
 using http::Json;
 using http::Response;
 
-constexpr std::string_view kNoAccount =
-    "no request without an account holds this key; give --account, or --account '' for none";
 constexpr std::string_view kUnprovenSecret =
     "this key is not found, but ledger.key may not be the one that it was stored with";
 constexpr std::string_view kChanged =
     "the key has been resolved or tried again since this command began; see `seawall ledger show`";
-constexpr std::string_view kAnyAccount =
-    "this key was stored before the service had its present accounts, so it may be another's. Look for it in "
-    "every account's records, and add --former-account with the account that it had then, or '' for none";
-
-/// Of the scopes in which a request may hold the key, in the order in which a repeat is judged by them.
-using Views = std::vector<KeyView>;
 
 Response describe(const Views& views, const ReadRequestId& read_request_id = {}) {
   return views.empty() ? Response::json({{"state", "unused"}}) : views.front().describe(read_request_id);
@@ -36,14 +27,6 @@ std::string attempts_in(const Views& views) {
 
 bool all_show(const Views& views, const Resolution& resolution) {
   return std::ranges::all_of(views, [&](const KeyView& view) { return view.shows(resolution); });
-}
-
-/// Whether the former scope has a request that the present one does not show to be this account's.
-bool may_be_anothers(const NamedKey& named, const Views& views) {
-  if (!named.is_former_shared || views.empty()) return false;
-  const KeyView& former = views.back();
-  return former.named_key() != named.keys[0] && !former.request().empty() &&
-         (views.size() == 1 || views.front().request() != former.request());
 }
 
 /// In all scopes or in none. Returns the refusal, if any.
@@ -68,25 +51,28 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
                  ReadRequestId read_request_id) {
   const auto look_up = [&gateway, read_status = std::move(read_status)](const NamedKey& named,
                                                                         const auto& on_views) {
-    gateway.look_up_latest({named.keys.begin(), named.keys.end()},
-                           [&gateway, read_status, named, on_views](const Findings& findings) {
-                             Views views;
-                             for (const Key& key : named.keys) {
-                               const KeyView view(gateway, read_status, key, findings.at(key));
-                               if (!findings.at(key).rivals.empty()) gateway.note_found_key();
-                               if (!view.is_unused()) views.push_back(view);
-                             }
-                             on_views(views);
-                           });
+    std::set<Key> keys;
+    for (const NamedKey::Place& place : named.places) keys.insert(place.key);
+    gateway.look_up_latest(keys, [&gateway, read_status, named, on_views](const Findings& findings) {
+      Views views;
+      for (const NamedKey::Place& place : named.places) {
+        const Key& key = place.key;
+        const KeyView view(gateway, read_status, key, findings.at(key));
+        if (!findings.at(key).rivals.empty()) gateway.note_found_key();
+        if (!view.is_unused()) views.push_back(view);
+      }
+      on_views(without_strangers(named, views));
+    });
   };
   auto on_show = [&node, &gateway, look_up, read_id = std::move(read_request_id)](
                      const http::Request& request, const http::Respond& respond) {
-    const NamedKey named = find_key(node.config(), gateway.keyring(), request.query);
+    const NamedKey named =
+        find_key(node.config(), gateway.claimant().editions(), gateway.keyring(), request.query);
     look_up(named, [&gateway, read_id, named, names_attempts = request.query.contains("attempts"),
                     respond](const Views& views) {
-      if (views.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
+      if (views.empty() && !named.doubt.empty()) return respond(Response::error(400, named.doubt));
       if (views.empty() && gateway.doubts_secret()) return respond(Response::error(409, kUnprovenSecret));
-      const Response state = describe(views, read_id);
+      const Response state = with_context(describe(views, read_id), named, views, gateway.claimant());
       respond(names_attempts && state.status == 200 ? Response::json({{"attempts", attempts_in(views)}})
                                                     : state);
     });
@@ -94,16 +80,17 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
   auto on_resolve = [&node, &gateway, look_up, encode = std::move(encode_answer)](
                         const http::Request& request, const http::Respond& respond) {
     const Json fields = request.json();
-    const NamedKey named = find_key(node.config(), gateway.keyring(), fields);
+    const NamedKey named = find_key(node.config(), gateway.claimant().editions(), gateway.keyring(), fields);
     const Resolution resolution = read_resolution(fields, encode);
     spdlog::info("{} resolves the key {} as {}", request.user, http::to_text(*bytes_in(fields, "key")),
                  fields.at("outcome").dump());
     look_up(named,
             [look_up, named, resolution, meant = fields.value("attempts", ""), respond](const Views& before) {
-              if (before.empty() && named.lacks_account) return respond(Response::error(400, kNoAccount));
+              if (before.empty() && !named.doubt.empty()) return respond(Response::error(400, named.doubt));
               if (!meant.empty() && meant != attempts_in(before))
                 return respond(Response::error(409, kChanged));
-              if (may_be_anothers(named, before)) return respond(Response::error(409, kAnyAccount));
+              if (const std::string why = why_may_be_anothers(named, before); !why.empty())
+                return respond(Response::error(409, why));
               if (const auto refusal = resolve(before, resolution)) return respond(*refusal);
               // A voter answers this only when it has stored the updates sent before.
               look_up(named, [respond](const Views& after) { respond(describe(after)); });

@@ -2,21 +2,19 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include "base/error.hpp"
 #include "ledger/keys/key_account.hpp"
+#include "ledger/keys/scopes.hpp"
 
 namespace seawall::ledger {
 namespace {
 
 using config::KeyScope;
-
-std::string_view without_quotes(std::string_view key) {
-  return key.size() > 1 && key.starts_with('"') && key.ends_with('"') ? key.substr(1, key.size() - 2) : key;
-}
 
 const config::Service& find_service(const config::MeshConfig& mesh, const std::string& name) {
   if (name.empty() && mesh.services.size() == 1) return mesh.services.front();
@@ -41,8 +39,25 @@ bool is_subject(const std::string& line) {
   });
 }
 
+/// The parts of a request that give its account.
+struct Account {
+  std::string text;
+  std::vector<KeyHolder> holders;
+  std::string fields;
+};
+
+/// The certificate's name, and its subject alone if that differs.
+std::vector<KeyHolder> holders_in(const std::string& name) {
+  if (const size_t end = name.find(",URI=spiffe://"); end != std::string::npos)
+    return {{name}, {name.substr(0, end), false}};
+  for (const char* kind : {"URI=", "email=", "DNS=", "other=", "IP="}) {
+    if (name.starts_with(kind)) return {{name}, {"", false}};
+  }
+  return {{name}};
+}
+
 /// What a request with the typed parts would have. Any other text would name a key that is never used.
-std::string typed_account(const std::string& typed, const KeyScope& scope) {
+Account typed_account(const std::string& typed, const KeyScope& scope) {
   const std::vector<std::string>& names = scope.account_fields;
   std::vector<std::string> lines = absl::StrSplit(typed, '\n', absl::SkipWhitespace());
   for (std::string& line : lines) absl::StripAsciiWhitespace(&line);
@@ -66,27 +81,41 @@ std::string typed_account(const std::string& typed, const KeyScope& scope) {
     const size_t start = line.size() - absl::StripLeadingAsciiWhitespace(value).size();
     fields.emplace_back(*name, std::string_view(line).substr(start));
   }
-  return account_text(has_subject ? lines[0] : "", fields, names.size());
+  const std::string holder = has_subject ? lines[0] : "";
+  Account account{account_text(holder, fields, names.size()), holders_in(holder)};
+  for (const auto& [name, value] : fields) account.fields += fmt::format("{}:{}\n", name, value);
+  return account;
 }
 
-/// The same request's account in the former scope, if that has no part which the present one lacks.
-std::optional<std::string> former_account(const std::string& account, const KeyScope& present,
-                                          const KeyScope& former) {
-  if ((former.has_subject && !present.has_subject) ||
-      !std::ranges::includes(present.account_fields, former.account_fields))
-    return std::nullopt;
-  std::vector<std::string> lines;
-  if (!account.empty()) lines = absl::StrSplit(account, '\n');
-  const size_t subjects = present.has_subject && !lines.empty() ? 1 : 0;
-  AccountFields fields;
-  for (const std::string_view line : std::span(lines).subspan(subjects)) {
-    for (const std::string& name : former.account_fields) {
-      const std::string label = present.account_fields.size() > 1 ? name + ": " : "";
-      if (line.starts_with(label)) fields.emplace_back(name, line.substr(label.size()));
+/// Whether an account in `scope` has every part of one in `other`.
+bool includes(const KeyScope& scope, const KeyScope& other) {
+  return (scope.has_subject || !other.has_subject) &&
+         std::ranges::includes(scope.account_fields, other.account_fields);
+}
+
+/// The usual spellings of the names that the service may have taken from others.
+std::set<std::string> moved_hosts(const KeyEditions::Edition& edition, std::uint16_t port) {
+  const config::Clients own = clients_in(edition.use);
+  std::set<std::string> spellings;
+  for (const OtherScopes& other : edition.others) {
+    for (const auto* hosts : {&own.hosts, &other.clients.hosts}) {
+      for (const std::string& host : *hosts) {
+        if (own.gets(host) && other.may_hold(host)) spellings.insert({host, absl::StrCat(host, ":", port)});
+      }
     }
   }
-  return account_text(former.has_subject && subjects > 0 ? lines[0] : "", fields,
-                      former.account_fields.size());
+  return spellings;
+}
+
+std::string typed_key(const http::Json& fields) {
+  const std::string text = bytes_in(fields, "key").value_or("");
+  // A line's end cannot be part of a key, but a space within its quotes can.
+  const std::string_view line = std::string_view(text).substr(0, text.find_last_not_of("\r\n") + 1);
+  if (!line.empty() && (absl::ascii_isblank(line.front()) || absl::ascii_isblank(line.back())))
+    throw InputError("the key begins or ends with a space; if that is part of it, put it in double quotes");
+  const std::string_view key = without_quotes(line);
+  if (key.empty() || key.size() > kMaxKeyBytes) throw InputError("a key has 1 to {} bytes", kMaxKeyBytes);
+  return std::string(key);
 }
 
 std::string from_base64(const std::string& text) {
@@ -102,40 +131,59 @@ std::optional<std::string> bytes_in(const http::Json& fields, const std::string&
   return fields.contains(name) ? std::optional(fields[name].get<std::string>()) : std::nullopt;
 }
 
-NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const http::Json& fields) {
-  const std::vector<KeyScope> scopes =
-      config::key_scopes(mesh, find_service(mesh, fields.value("service", "")));
-  const std::string text = bytes_in(fields, "key").value_or("");
-  // A line's end cannot be part of a key, but a space within its quotes can.
-  const std::string_view line = std::string_view(text).substr(0, text.find_last_not_of("\r\n") + 1);
-  if (!line.empty() && (absl::ascii_isblank(line.front()) || absl::ascii_isblank(line.back())))
-    throw InputError("the key begins or ends with a space; if that is part of it, put it in double quotes");
-  const std::string_view key = without_quotes(line);
-  if (key.empty() || key.size() > kMaxKeyBytes) throw InputError("a key has 1 to {} bytes", kMaxKeyBytes);
+NamedKey find_key(const config::MeshConfig& mesh, const KeyEditions& editions, const Keyring& keyring,
+                  const http::Json& fields) {
+  const config::Service& service = find_service(mesh, fields.value("service", ""));
+  const KeyEditions::Edition* edition = editions.find_present(service.name);
+  if (edition == nullptr) throw InputError("{} does not use the ledger", service.name);
+  const KeyScope& present = edition->scopes.front();
+  const std::string key = typed_key(fields);
   const std::optional<std::string> given = bytes_in(fields, "account");
-  const std::string account = typed_account(given.value_or(""), scopes[0]);
-  NamedKey named{{keyring.key_of({.service = scopes[0].service, .key = key, .account = account})},
-                 !given && scopes[0].has_accounts()};
-  if (scopes.size() == 1) return named;
+  const std::optional<std::string> earlier = bytes_in(fields, "former_account");
+  const Account account = typed_account(given.value_or(""), present);
+  std::optional<std::string> host = bytes_in(fields, "host");
+  if (host) absl::AsciiStrToLower(&*host);
+  if (host && !clients_in(edition->use).gets(config::host_in(*host)))
+    throw InputError("{:.260?} is not a host of {}", *host, service.name);
 
-  if (named.lacks_account)
-    throw InputError("{} has accounts: give --account, or --account '' for none", scopes[0].service);
-  std::optional<std::string> earlier = bytes_in(fields, "former_account");
-  named.is_former_shared = !earlier && had_wider_accounts(scopes);
-  earlier = earlier ? typed_account(*earlier, scopes[1]) : former_account(account, scopes[0], scopes[1]);
-  if (!earlier) {
-    throw InputError(
-        "{} also stores its keys under ({}): give --former-account, or --former-account '' for none",
-        scopes[0].service, to_string(scopes[1]));
+  NamedKey named;
+  if (account.text.starts_with("URI=spiffe://"))
+    named.doubt =
+        "no certificate with that ID and no subject holds this key. If the client's has a subject, "
+        "put it first, as in --account O=SPIRE,URI=spiffe://pay.example/shop";
+  if (!given && present.has_accounts()) {
+    if (edition->scopes.size() > 1)
+      throw InputError("{} has accounts: give --account, or --account '' for none", service.name);
+    named.doubt = "no request without an account holds this key; give --account, or --account '' for none";
   }
-  const Key twin = keyring.key_of({.service = scopes[1].service, .key = key, .account = *earlier});
-  if (twin != named.keys[0]) named.keys.push_back(twin);
+  const auto scopes = scopes_of(
+      *edition, {.account = account.text, .fields = account.fields, .holders = account.holders}, host);
+  if (!scopes) throw InputError("{}", editions.refused_hosts());
+  for (Scope scope : *scopes) {
+    const bool is_present = scope.rule == present;
+    if (earlier && !is_present && (scope.rule.has_accounts() || !scope.is_anothers)) {
+      scope.account = typed_account(*earlier, scope.rule).text;
+    } else if (!includes(present, scope.rule)) {
+      named.doubt = fmt::format(
+          "{} also stores its keys under ({}): give --former-account, or --former-account '' for none",
+          service.name, to_string(scope.rule));
+      if (scope.is_anothers) continue;
+      throw InputError("{}", named.doubt);
+    }
+    const Key hashed = keyring.key_of({.service = scope.rule.service, .key = key, .account = scope.account});
+    const bool is_shared = !earlier && (is_present ? !scope.always_claims : !includes(scope.rule, present));
+    if (std::ranges::count(named.places, hashed, &NamedKey::Place::key) == 0)
+      named.places.push_back({hashed, scope.rule.service, scope.is_anothers, is_shared,
+                              edition->repeat_lost && edition->own_names.contains(scope.rule.service)});
+  }
+  for (const std::string& spelling :
+       host ? std::set{*host, config::host_in(*host)} : moved_hosts(*edition, service.endpoint.port))
+    named.host_bindings.push_back(keyring.binding_of({.key = key, .host = spelling}));
   return named;
 }
 
 bool had_wider_accounts(const std::vector<KeyScope>& scopes) {
-  return (scopes.front().has_subject && !scopes.back().has_subject) ||
-         !std::ranges::includes(scopes.back().account_fields, scopes.front().account_fields);
+  return !includes(scopes.back(), scopes.front());
 }
 
 }  // namespace seawall::ledger

@@ -3,6 +3,7 @@
 
 #include "config/key_scope.hpp"
 #include "http/api.hpp"
+#include "ledger/keys/key_editions.hpp"
 #include "ledger/keys/keyring.hpp"
 
 namespace seawall::ledger {
@@ -11,14 +12,23 @@ namespace seawall::ledger {
 std::optional<std::string> bytes_in(const http::Json& fields, const std::string& name);
 
 struct NamedKey {
-  std::vector<Key> keys;       ///< In the present scope, and in the former one if that makes another.
-  bool lacks_account = false;  ///< The service has accounts, and none was given.
-  /// The former scope does not tell this account from others, and the operator has not named its account.
-  bool is_former_shared = false;
+  struct Place {
+    Key key;
+    std::string service;
+    bool is_anothers = false;  ///< Of another service, whose own clients may use the same key.
+    /// Its scope does not tell this account from others, and the operator has not named its account there.
+    bool is_shared = false;
+    bool repeats_lost = false;
+  };
+
+  std::vector<Place> places;               ///< Wherever a retry would look, the present scope first.
+  std::vector<std::string> host_bindings;  ///< One for each Host that is known to lead to the service.
+  std::string doubt;                       ///< Why it may be in use although no place has it, or empty.
 };
 
-/// By the fields service, key, account and former_account. Throws InputError.
-NamedKey find_key(const config::MeshConfig& mesh, const Keyring& keyring, const http::Json& fields);
+/// By the fields service, key, host, account and former_account. Throws InputError.
+NamedKey find_key(const config::MeshConfig& mesh, const KeyEditions& editions, const Keyring& keyring,
+                  const http::Json& fields);
 
 /// Whether several of the service's accounts were one by its former_ lines.
 bool had_wider_accounts(const std::vector<config::KeyScope>& scopes);

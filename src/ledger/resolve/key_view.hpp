@@ -24,6 +24,7 @@ class KeyView {
   KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding);
   [[nodiscard]] bool is_unused() const { return leading_ == nullptr && finding_.majority_heard; }
   [[nodiscard]] const Key& named_key() const { return named_key_; }
+  [[nodiscard]] const Attempts& attempts() const { return finding_.rivals; }
   /// Empty if none holds the key.
   [[nodiscard]] std::string request() const;
   /// Changes with every attempt that takes the key.

@@ -4,18 +4,12 @@
 #include <string>
 #include <vector>
 
+#include "ledger/request.hpp"
+
 namespace seawall::proxy {
 
 /// What the ledger is told about a request that has an idempotency key. See ledger::KeyedRequest.
 struct Keyed {
-  struct Scope {
-    std::string service;  ///< Empty for the request's own.
-    std::string account;
-    bool always_claims = false;
-
-    bool operator==(const Scope&) const = default;
-  };
-
   std::string key;
   std::string account;
   std::string credential;  ///< A digest of the fields that must be equal, and without any, of the address.
@@ -23,13 +17,12 @@ struct Keyed {
   std::string target;
   std::string body_digest;
   std::string host;
-  std::string former_service;  ///< Empty unless keys are claimed in a former scope too.
-  std::string former_account;
+  std::string fields;
   std::uint64_t edition = 0;                     ///< Of the settings that made this.
   std::vector<std::string> earlier_credentials;  ///< As they were under earlier settings.
   std::string cookies;
   bool may_seek_challenge = false;
-  std::vector<Scope> shared_scopes;
+  std::vector<ledger::KeyHolder> holders;
 
   /// Where a declining redirect to this request is kept.
   [[nodiscard]] std::string trace_key() const;

@@ -19,6 +19,8 @@
 namespace seawall::proxy {
 namespace {
 
+using ledger::without_quotes;
+
 template <class... Names>
 constexpr auto names(Names... each) {
   return std::array{std::string_view(each)...};
@@ -51,11 +53,6 @@ constexpr auto kVaryingPrefixes = names("X-B3-", "X-Datadog-");
 /// Each doubles the digests of a request that has it.
 constexpr size_t kMostNewlyVarying = 4;
 
-std::string_view without_quotes(std::string_view key) {
-  const bool quoted = key.size() >= 2 && key.starts_with('"') && key.ends_with('"');
-  return quoted ? key.substr(1, key.size() - 2) : key;
-}
-
 std::string host_of(const Head& request, const Sender& sender) {
   std::string host = absl::AsciiStrToLower(*request.find("Host"));
   if (host.ends_with(sender.uses_tls ? ":443" : ":80")) host.erase(host.rfind(':'));
@@ -69,6 +66,35 @@ bool says_not_run(const Head& answer) {
     bool is_true = false;
     return absl::SimpleAtob({value.data(), value.size()}, &is_true) && is_true;
   });
+}
+
+// Each name is an account, so that a retry is known after a renewal has added or dropped some.
+std::vector<ledger::KeyHolder> holders_of(const Sender& sender) {
+  if (!sender.certificate) return {};
+  const std::string& subject = sender.certificate->subject;
+  if (sender.certificate->names.empty()) return {{subject}};
+  const std::vector<std::string> each = absl::StrSplit(sender.certificate->names, ',');
+  std::vector<ledger::KeyHolder> holders;
+  holders.reserve(each.size() + 1);
+  for (const std::string& name : each)
+    holders.push_back(
+        {absl::StrCat(subject, subject.empty() ? "" : ",", name), are_of_one_kind(name, each.front())});
+  holders.push_back({subject, false});
+  return holders;
+}
+
+std::string first_holder(const std::vector<ledger::KeyHolder>& holders) {
+  return holders.empty() ? "" : holders.front().name;
+}
+
+// Another service may have had other account headers, which only the ledger knows.
+std::string possible_account_fields(const Head& request) {
+  std::string lines;
+  for (const Field& field : request.fields) {
+    if (!field.is("Seawall-Request-Id") && !field.is("Content-Length"))
+      absl::StrAppend(&lines, absl::AsciiStrToLower(field.name), ":", field.value, "\n");
+  }
+  return lines;
 }
 
 template <class Range>
@@ -126,6 +152,11 @@ bool KeyPolicy::has_bad_key(const Head& request) const {
          request.has_item("Connection", *name);
 }
 
+std::string KeyPolicy::key_account_of(const Head& request, const Sender& sender) const {
+  if ((account_.fields.empty() && account_.ignores_subject) || !has_key(request)) return {};
+  return "key account\n" + account_.of(request, first_holder(holders_of(sender)));
+}
+
 std::string_view KeyPolicy::credential_of(const Head& request, const Sender& sender) const {
   for (const std::string& name : credential_fields_) {
     if (const std::string* value = request.find(name)) return *value;
@@ -143,7 +174,9 @@ Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string
   Keyed keyed;
   keyed.key = without_quotes(*request.find(name));
   keyed.edition = edition_;
-  set_accounts(keyed, request, sender);
+  keyed.holders = holders_of(sender);
+  keyed.account = account_.of(request, first_holder(keyed.holders));
+  keyed.fields = possible_account_fields(request);
   set_credentials(keyed, request, sender, name);
   keyed.method = request.method;
   keyed.host = host_of(request, sender);
@@ -153,31 +186,6 @@ Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string
   static const std::string of_no_body = digest_of("");
   keyed.may_seek_challenge = keyed.body_digest == of_no_body && request.find("Authorization") == nullptr;
   return keyed;
-}
-
-void KeyPolicy::set_accounts(Keyed& keyed, const Head& request, const Sender& sender) const {
-  static const ClientCertificate no_certificate;
-  const ClientCertificate& certificate = sender.certificate ? *sender.certificate : no_certificate;
-  const auto set_holder = [&](const std::string& holder) {
-    keyed.account = account_.of(request, holder);
-    if (former_service_.empty()) return;
-    keyed.former_service = former_service_;
-    keyed.former_account = former_account_.of(request, holder);
-  };
-  if (certificate.names.empty()) return set_holder(certificate.subject);
-
-  const auto share_with = [&](const std::string& holder, bool always_claims) {
-    keyed.shared_scopes.push_back({"", account_.of(request, holder), always_claims});
-    if (former_service_.empty()) return;
-    keyed.shared_scopes.push_back({former_service_, former_account_.of(request, holder), always_claims});
-  };
-  // Each name is an account, so that a retry is known after a renewal has added or dropped some.
-  const std::vector<std::string> each = absl::StrSplit(certificate.names, ',');
-  const std::string prefix = certificate.subject.empty() ? "" : certificate.subject + ",";
-  set_holder(prefix + each.front());
-  for (const std::string& name : std::span(each).subspan(1))
-    share_with(prefix + name, are_of_one_kind(name, each.front()));
-  share_with(certificate.subject, false);
 }
 
 // Where nothing else says who the client is, its address must be equal too.
@@ -197,7 +205,9 @@ void KeyPolicy::set_credentials(Keyed& keyed, const Head& request, const Sender&
     return std::ranges::any_of(credential_fields_, [&](const std::string& name) { return field.is(name); });
   });
   const bool has_account = !keyed.account.empty();
-  const bool had_account = former_service_.empty() ? has_account : !keyed.former_account.empty();
+  const bool had_account = former_service_.empty()
+                               ? has_account
+                               : !former_account_.of(request, first_holder(keyed.holders)).empty();
   const std::string_view address = as_text(sender.address.bytes());
   if (!has_own_credential && !has_account && !had_account) {
     keyed.credential.append(address);

@@ -24,6 +24,8 @@ class KeyPolicy {
   [[nodiscard]] std::string_view key_of(const Head& request) const;
   /// For a head that has a key, as the application will get it.
   [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest) const;
+  /// Stands for the account that its key belongs to. Empty without a key, or if the service has no accounts.
+  [[nodiscard]] std::string key_account_of(const Head& request, const Sender& sender) const;
   /// The first field that holds a credential, or else the certificate's subject. Empty without either.
   [[nodiscard]] std::string_view credential_of(const Head& request, const Sender& sender) const;
   [[nodiscard]] std::span<const std::string> credential_fields() const { return credential_fields_; }
@@ -43,8 +45,7 @@ class KeyPolicy {
 
   /// The first of the key fields that the request has, or null if it does not concern the ledger.
   [[nodiscard]] const std::string* key_field(const Head& request) const;
-  void set_accounts(Keyed& keyed, const Head& request, const Sender& sender) const;
-  /// After set_accounts().
+  /// Once its account and holders are set.
   void set_credentials(Keyed& keyed, const Head& request, const Sender& sender,
                        std::string_view key_field) const;
   [[nodiscard]] std::vector<std::string> earlier_digests(const Head& request,

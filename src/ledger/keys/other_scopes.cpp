@@ -1,0 +1,94 @@
+#include "ledger/keys/other_scopes.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace seawall::ledger {
+namespace {
+
+/// What shows that a host may have passed between two services that both get it.
+enum class Link : std::uint8_t { none, name, endpoint };
+
+Link link_between(const config::Clients& one, const config::Clients& other) {
+  if (!share_a_host(one, other) || !share_a_port(one, other)) return Link::none;
+  if (share_an_endpoint(one, other)) return Link::endpoint;
+  return one.is_default() && other.is_default() ? Link::none : Link::name;
+}
+
+std::vector<config::KeyScope> readable_scopes(const KeyUse& other, const KeyUse& use) {
+  std::vector<config::KeyScope> scopes = scopes_in(other);
+  if (std::ranges::none_of(scopes_in(use), &config::KeyScope::has_subject))
+    std::erase_if(scopes, std::mem_fn(&config::KeyScope::has_subject));
+  return scopes;
+}
+
+}  // namespace
+
+bool OtherScopes::may_hold(const std::string& host) const {
+  const auto gets_it = [&](const config::Clients& one) { return one.gets(host); };
+  return gets_it(clients) && std::ranges::none_of(successors, gets_it);
+}
+
+bool OtherScopes::refuses(const KeyUse& seeker) const {
+  const auto is_refused = [&](const std::string& host) {
+    return may_hold(host) && clients_in(seeker).gets(host);
+  };
+  return scopes.empty() && (successors.empty() || std::ranges::any_of(use.hosts(), is_refused) ||
+                            std::ranges::any_of(seeker.hosts(), is_refused));
+}
+
+std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::vector<KeyUse>& present,
+                                           const KeyUse& use) {
+  const config::Clients own = clients_in(use);
+  std::vector<config::Clients> own_past;
+  for (const KeyRecord::Entry& entry : record.entries()) {
+    if (share_a_scope(entry.use(), use) && !is_among(entry.use(), present))
+      own_past.push_back(clients_in(entry.use()));
+  }
+  const bool is_present = is_among(use, present);
+
+  std::vector<OtherScopes> found;
+  bool is_older = true;
+  for (const KeyRecord::Entry& entry : record.entries()) {
+    OtherScopes other{.use = entry.use(), .clients = clients_in(entry.use())};
+    is_older &= entry.unused_s() > 0 || !is_same(other.use, use);
+    if (share_a_scope(other.use, use) || !share_a_host(other.clients, own)) continue;
+    // Of two services that run side by side, the default claims a name's keys for the one that lists it.
+    const bool claims_for_both = is_present && other.clients.is_default() && is_among(other.use, present);
+    Link link = claims_for_both ? Link::none : link_between(own, other.clients);
+    for (const config::Clients& past : own_past) link = std::max(link, link_between(past, other.clients));
+    if (claims_for_both && link == Link::none) continue;
+
+    other.scopes = readable_scopes(other.use, use);
+    // A refusal takes more evidence than a search does.
+    const bool is_surely_moved =
+        link == Link::endpoint ? !claims_for_both : link == Link::name && !other.clients.is_default();
+    if (other.scopes.empty() && !is_surely_moved) continue;
+    if (link < (other.scopes.empty() ? Link::endpoint : Link::name)) {
+      for (const KeyUse& successor : present) {
+        config::Clients clients = clients_in(successor);
+        if (share_a_scope(successor, other.use) && share_a_port(clients, other.clients))
+          other.successors.push_back(std::move(clients));
+      }
+    }
+    const bool has_same_port = share_a_port(own, other.clients);
+    other.is_near = has_same_port || link != Link::none;
+    // Keys that are claimed in both scopes can clash. That must not follow from a new service on another
+    // port, nor from an upgrade, which ends every use that lacks `neighbours`.
+    other.always_claims = entry.unused_s() == 0 && !claims_for_both && (has_same_port || is_older) &&
+                          (link == Link::endpoint || other.use.neighbours() != 0);
+    found.push_back(std::move(other));
+  }
+  return found;
+}
+
+std::string describe_refusal(const OtherScopes& other, const KeyUse& use) {
+  return fmt::format(
+      "{0} has taken hosts from {1}, which stored keys by clients' certificates. Give {0} former_name = "
+      "{2:?} "
+      "and former_client_ca, or wait for a retention",
+      use.service(), describe_hosts(other.use), other.use.service());
+}
+
+}  // namespace seawall::ledger

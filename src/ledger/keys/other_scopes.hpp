@@ -1,0 +1,34 @@
+// A client retries at its host name, wherever an edit of mesh.toml has made that lead. So a key is sought in
+// the scopes of every recorded use that could take the request's host, at any address. The one exception is a
+// service that still takes that host at an address of its own, with nothing to link the two.
+#pragma once
+
+#include "config/key_scope.hpp"
+#include "ledger/keys/key_use.hpp"
+
+namespace seawall::ledger {
+
+/// Where another service may have stored the keys of some of this one's hosts.
+struct OtherScopes {
+  KeyUse use;
+  config::Clients clients;
+  std::vector<config::Clients> successors;  ///< They have kept whichever of those hosts they get.
+  /// None if accounts there go by a certificate that this service does not ask for. It must then refuse.
+  std::vector<config::KeyScope> scopes;
+  bool is_near = false;        ///< The two services have had a port in common.
+  bool always_claims = false;  ///< A gateway may still send those hosts there, and not know of this service.
+
+  /// For a host as from config::host_in().
+  [[nodiscard]] bool may_hold(const std::string& host) const;
+  /// Whether it makes `seeker` refuse any host.
+  [[nodiscard]] bool refuses(const KeyUse& seeker) const;
+};
+
+/// For requests that are read by `use`, at a gateway whose services now have the uses `present`.
+std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::vector<KeyUse>& present,
+                                           const KeyUse& use);
+
+/// For an operator: which requests `use` refuses for want of a certificate, and the remedy.
+std::string describe_refusal(const OtherScopes& other, const KeyUse& use);
+
+}  // namespace seawall::ledger
