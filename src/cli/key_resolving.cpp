@@ -1,7 +1,5 @@
 #include "cli/key_resolving.hpp"
 
-#include <absl/strings/match.h>
-
 #include "base/error.hpp"
 
 namespace seawall::cli {
@@ -44,13 +42,6 @@ void check_twins(const std::vector<ListedOutcome>& outcomes, const LostById& los
       throw InputError("lines {} and {} are of one request, and differ. Nothing was changed", twin.line,
                        listed.line);
   }
-}
-
-/// Otherwise no search of the records can have found it. JSON has U+FFFD for a byte that is not UTF-8.
-bool is_shown_exactly(const Json& entry) {
-  constexpr size_t kCutAccountBytes = 512;
-  return entry.contains("key") && entry.value("account", "").size() < kCutAccountBytes &&
-         !absl::StrContains(entry.value("key", "") + entry.value("account", ""), "\ufffd");
 }
 
 /// The bodies of the calls to resolve-all. Keys are freed last.

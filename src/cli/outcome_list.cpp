@@ -1,6 +1,8 @@
 #include "cli/outcome_list.hpp"
 
+#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <cmath>
 #include <map>
@@ -108,10 +110,28 @@ std::optional<ListedOutcome> read_row(const Columns& columns, const csv::Row& ro
   return ListedOutcome{row.line, *id, outcome, std::move(answer)};
 }
 
+/// JSON has U+FFFD for a byte that is not UTF-8.
+bool is_printable(const std::string& text) {
+  const std::string plain = absl::StrReplaceAll(text, {{"\\", ""}, {"\"", ""}});
+  return fmt::format("{:?}", plain) == '"' + plain + '"' && !absl::StrContains(text, "\ufffd");
+}
+
+/// An account has one for the certificate and one for each header.
+std::vector<std::string> parts_of(const Json& entry, const char* field) {
+  if (std::string_view(field) == "key") return {entry.value(field, "")};
+  return absl::StrSplit(entry.value(field, ""), '\n', absl::SkipEmpty());
+}
+
 /// What would mislead a search of the application's records.
 std::string note_on(const Json& entry) {
   std::vector<std::string> notes;
-  if (!entry.contains("key")) notes.emplace_back("Its key is not known.");
+  if (!entry.contains("key")) {
+    notes.emplace_back("Its key is not known.");
+  } else if (!is_shown_exactly(entry)) {
+    notes.emplace_back("Its key or account cannot be shown exactly.");
+  } else if (!std::ranges::all_of(entry.value("key", "") + entry.value("account", ""), absl::ascii_isascii)) {
+    notes.emplace_back("Its key or account is not ASCII, so open this file as UTF-8.");
+  }
   if (entry.contains("account_may_be_wider"))
     notes.emplace_back("It is stored by the former accounts, so look under every account.");
   if (entry.contains("service_is_shared"))
@@ -123,9 +143,19 @@ std::string note_on(const Json& entry) {
 
 }  // namespace
 
+bool is_shown_exactly(const Json& entry) {
+  constexpr size_t kCutAccountBytes = 512;
+  return entry.contains("key") && is_printable(entry["key"]) &&
+         entry.value("account", "").size() < kCutAccountBytes &&
+         std::ranges::all_of(parts_of(entry, "account"), is_printable);
+}
+
 std::string quoted_field(const Json& entry, const char* field) {
   if (!entry.contains("key")) return "?";
-  return entry.value(field, "").empty() ? "" : entry[field].dump(-1, ' ', true);
+  std::vector<std::string> parts = parts_of(entry, field);
+  for (std::string& part : parts)
+    part = is_printable(part) ? fmt::format("\"{}\"", part) : Json(part).dump(-1, ' ', true);
+  return fmt::to_string(fmt::join(parts, " "));
 }
 
 std::string write_outcome_list(const Json& lost) {

@@ -23,4 +23,7 @@ std::vector<ListedOutcome> read_outcome_list(std::string_view file);
 /// it.
 std::string quoted_field(const http::Json& entry, const char* field);
 
+/// If not, no search of the records can have found the key of this entry.
+bool is_shown_exactly(const http::Json& entry);
+
 }  // namespace seawall::cli

@@ -27,7 +27,7 @@ def save(rows, fill):
         writer = csv.DictWriter(file, rows[0].keys())
         writer.writeheader()
         for row in rows:
-            cells = fill(json.loads(row["key"]))
+            cells = fill(json.loads(row["key"]) if "exactly" in row["note"] else row["key"][1:-1])
             writer.writerow(row | (cells if isinstance(cells, dict) else {"outcome": cells}))
 
 
