@@ -1,6 +1,7 @@
 // seawall trace: every attempt at one payment, from the access logs of all gateways.
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/time/time.h>
 
 #include <future>
 #include <set>
@@ -24,6 +25,20 @@ Json search_at(const node::Directories& directories, const std::string& gateway,
   Context context;
   context.directories = directories;
   return context.call("GET", fmt::format("/v1/nodes/{}/v1/trace", gateway), query);
+}
+
+absl::Time start_of(const Json& request) {
+  absl::Time end;
+  absl::ParseTime(absl::RFC3339_full, request.value("time", ""), &end, nullptr);
+  return end - absl::Microseconds(request.value("took_us", std::int64_t{}));
+}
+
+/// Whether two lines with one key are attempts at one payment. Its host may have passed to another service
+/// between them, and the service may have begun or ceased to have accounts.
+bool share_a_key(const Json& one, const Json& other) {
+  const auto agree_in = [&](const char* field) { return one.value(field, "") == other.value(field, ""); };
+  return (agree_in("service") || agree_in("host")) &&
+         (agree_in("key_account") || !one.contains("key_account") || !other.contains("key_account"));
 }
 
 Story search(Context& context, const http::Query& query) {
@@ -56,7 +71,7 @@ Story search(Context& context, const http::Query& query) {
   }
   if (searched == 0)
     throw Error("cannot search {}: {}", story.gaps.begin()->first, story.gaps.begin()->second);
-  std::ranges::sort(story.requests, {}, [](const Json& request) { return request.value("time", ""); });
+  std::ranges::sort(story.requests, {}, start_of);
   return story;
 }
 
@@ -73,9 +88,8 @@ Story story_of_id(Context& context, std::string id) {
   Story story = search(context, {{"id", id}});
   if (story.requests.empty() || !story.requests.front().contains("key")) return story;
   const Json& first = story.requests.front();
-  Story whole = story_of_key(context, first["key"]);
-  std::erase_if(whole.requests,
-                [&](const Json& other) { return other.at("service") != first.at("service"); });
+  Story whole = story_of_key(context, fmt::format("\"{}\"", first.value("key", "")));
+  std::erase_if(whole.requests, [&](const Json& other) { return !share_a_key(first, other); });
   return std::ranges::count(whole.requests, first) > 0 ? whole : story;
 }
 
@@ -98,17 +112,17 @@ std::string milliseconds_between(const Json& request, const char* start, const c
   return fmt::format("{:.1f}", (until - request[start].get<double>()) / 1000);
 }
 
-void print_story(const Story& story) {
-  Table attempts{{"ENDED", "ID", "CLIENT", "SITE", "GATEWAY", "APPLICATION", "STATUS", "OUTCOME", "WAIT MS",
-                  "APPLICATION MS"}};
+void print_payment(const std::vector<Json>& lines) {
+  Table attempts{{"ENDED", "ID", "CLIENT", "ACCOUNT", "SITE", "GATEWAY", "APPLICATION", "STATUS", "OUTCOME",
+                  "WAIT MS", "APPLICATION MS"}};
   std::set<Row> requests;
   std::set<Row> meanings;
-  for (const Json& request : story.requests) {
+  for (const Json& request : lines) {
     const auto text = [&](const char* field) { return request.value(field, ""); };
     const int status = request.value("status", 0);
-    attempts.push_back({text("time"), text("id"), text("client"), text("site"), text("gateway"),
-                        text("application"), status != 0 ? std::to_string(status) : "", text("outcome"),
-                        milliseconds_between(request, "read_us", "decided_us"),
+    attempts.push_back({text("time"), text("id"), text("client"), text("account"), text("site"),
+                        text("gateway"), text("application"), status != 0 ? std::to_string(status) : "",
+                        text("outcome"), milliseconds_between(request, "read_us", "decided_us"),
                         milliseconds_between(request, "sent_us", "responded_us")});
     requests.insert(
         {text("service"), text("method") + " " + text("host") + text("path"), text("key"), text("account")});
@@ -116,6 +130,23 @@ void print_story(const Story& story) {
   }
   Table kinds{{"SERVICE", "REQUEST", "KEY", "ACCOUNT"}};
   kinds.insert(kinds.end(), requests.begin(), requests.end());
+  print_table(kinds);
+  print_tables({attempts, Table(meanings.begin(), meanings.end())});
+}
+
+/// Other services and accounts may have used the same key.
+std::vector<std::vector<Json>> split_into_payments(const std::vector<Json>& lines) {
+  std::vector<std::vector<Json>> payments;
+  for (const Json& line : lines) {
+    const auto payment = std::ranges::find_if(payments, [&](const std::vector<Json>& attempts) {
+      return std::ranges::all_of(attempts, [&](const Json& attempt) { return share_a_key(attempt, line); });
+    });
+    (payment == payments.end() ? payments.emplace_back() : *payment).push_back(line);
+  }
+  return payments;
+}
+
+void print_story(const Story& story) {
   Table gaps;
   for (const auto& [gateway, reason] : story.gaps)
     gaps.push_back({fmt::format("{} may have more: {}", gateway, reason)});
@@ -124,8 +155,12 @@ void print_story(const Story& story) {
         "No access log has it. A request is logged just after it ends, unless its gateway dies first.\n");
     return print_tables({gaps});
   }
-  print_table(kinds);
-  print_tables({attempts, Table(meanings.begin(), meanings.end()), gaps});
+  const auto payments = split_into_payments(story.requests);
+  for (const std::vector<Json>& payment : payments) {
+    if (&payment != payments.data()) fmt::print("\nAnother account or service used the same key:\n\n");
+    print_payment(payment);
+  }
+  print_tables({gaps});
   if (story.requests.back().contains("key"))
     fmt::print("\n`seawall ledger show KEY` says what a retry would get now.\n");
 }

@@ -22,7 +22,7 @@ void TraceApi::search(const http::Request& request, const http::Respond& respond
   if (!request.may_write)
     return respond(Response::error(403, "this shows clients' keys, so it needs a writer"));
   const std::optional<std::string> key = ledger::bytes_in(request.query, "key");
-  const std::string value = key ? *key : request.parameter("id");
+  const std::string value = key ? std::string(ledger::without_quotes(*key)) : request.parameter("id");
   const std::optional<Path>& log = node_.config().gateway.access_log;
   if (!log) return respond(Response::error(409, "no access log is kept; set access_log under [gateway]"));
   thread_.run(

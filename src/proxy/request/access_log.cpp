@@ -100,6 +100,7 @@ void AccessLog::add(const Entry& entry) {
                                    {"host", entry.host},
                                    {"key", entry.key},
                                    {"account", entry.account},
+                                   {"key_account", entry.key_account},
                                    {"traceparent", entry.traceparent},
                                    {"site", entry.site},
                                    {"application", application}}) {

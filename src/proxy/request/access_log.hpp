@@ -30,6 +30,7 @@ class AccessLog {
     std::string_view host;
     std::string_view key;
     std::string account;
+    std::string key_account;
     std::string_view traceparent;
     std::string_view site;
     std::optional<Endpoint> application;

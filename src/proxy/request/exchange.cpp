@@ -66,6 +66,7 @@ void Exchange::log(Next next) {
        .host = authority_of(head),
        .key = service_->keys.key_of(head),
        .account = context_.admitter.account_of(service_->keys.credential_of(head, sender_)),
+       .key_account = context_.admitter.account_of(service_->keys.key_account_of(head, sender_)),
        .traceparent = traceparent != nullptr ? std::string_view(*traceparent) : "",
        .site = context_.admitter.name_of_site(request_.stream().site()),
        .application = application_,
