@@ -121,13 +121,13 @@ void ControllerLogic::lead(Recovered recovered) {
   publish_clients();
 }
 
-void ControllerLogic::resume(bool accepts_loss) {
+void ControllerLogic::resume(bool accepts_loss, std::function<void()> done) {
   // A node that is yet to be heard may have a higher number. Without a skip, it would bring a hold after all.
   const store::Epoch epoch = surroundings_.store.epoch();
   const bool is_in_doubt = !leader_->is_checked() ||
                            (epoch.replaces_another() && leader_->state().skipped_to() < epoch.founded_ms);
   if (accepts_loss) leader_->accept_loss();
-  if (leader_->is_on_hold() || !is_in_doubt) return leader_->resume();
+  if (leader_->is_on_hold() || !is_in_doubt) return leader_->resume(std::move(done));
   skip_past_ = leader_->head();
   is_accepted_ = is_replaced_ = true;
 }

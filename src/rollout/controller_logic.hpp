@@ -22,7 +22,8 @@ class ControllerLogic {
   void handle_session(const mesh::Peer& peer);
   void tick(Instant now);
   /// The operator accepts the leader's rules for good, and with `accepts_loss` all else that its store has.
-  void resume(bool accepts_loss);
+  /// Calls back once that is stored, unless the leader goes first, as it does for a skip.
+  void resume(bool accepts_loss, std::function<void()> done);
 
   /// Null unless this controller leads and is ready.
   [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }

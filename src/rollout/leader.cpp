@@ -101,6 +101,11 @@ void Leader::await_acknowledgement(Version version, Duration patience, std::func
   awaiting_acknowledgement_.emplace(version, Waiter{now_ + patience, std::move(done)});
 }
 
+void Leader::resume(std::function<void()> on_stored) {
+  writer_.resume();
+  awaiting_resumption_.push_back(std::move(on_stored));
+}
+
 bool Leader::withholds() const {
   // A former leader's last versions may never have counted, and are safe only once a later write does.
   const bool is_unconfirmed = !writer_.has_written() && head() > released();
@@ -199,6 +204,7 @@ void Leader::advance() {
 
 void Leader::answer_waiters() {
   std::vector<std::function<void()>> due;
+  if (writer_.has_stored_resumption()) due.swap(awaiting_resumption_);
   std::erase_if(awaiting_acknowledgement_, [&](const auto& entry) {
     const bool is_due = entry.first <= acknowledged_ || now_ >= entry.second.deadline;
     if (is_due) due.push_back(entry.second.done);

@@ -47,7 +47,7 @@ class Leader {
   void await_acknowledgement(Version version, Duration patience, std::function<void()> done);
 
   /// Ends the hold that follows a loss of the store, and lets the sites have the log as it now is.
-  void resume() { writer_.resume(); }
+  void resume(std::function<void()> on_stored = [] {});
   /// Gives up what else the store has lost.
   void accept_loss() { writer_.accept_loss(); }
   /// Call once enough nodes have been heard, and have nothing that the log lacks.
@@ -108,6 +108,7 @@ class Leader {
   store::Term last_term_;                               // that wrote it
   std::deque<std::pair<DeltaPtr, DeltaPtr>> unstored_;  // as stored, and as served
   std::multimap<Version, std::function<void()>> awaiting_store_;
+  std::vector<std::function<void()>> awaiting_resumption_;
   LogWriter writer_;
   Archive stored_;
   Archive served_;

@@ -72,6 +72,9 @@ class LogWriter {
   void note_checked();
 
   [[nodiscard]] bool has_written() const { return has_erased_leftovers_; }
+  [[nodiscard]] bool has_stored_resumption() const {
+    return !stored_.on_hold() && stored_.lost_in_term() == next_.lost_in_term();
+  }
   [[nodiscard]] bool is_idle() const { return flights_.empty(); }
   [[nodiscard]] const stored::State& stored() const { return stored_; }
   [[nodiscard]] bool is_writing_snapshot() const { return snapshot_ != nullptr; }

@@ -136,5 +136,6 @@ def test_a_wiped_mesh_runs_no_key_again_on_a_store_that_a_trial_has_left():
     sh("mv state-c-1 trial; rm -r profiles etc-*")
     require(mesh.up().ask(key="pay").status == 200, "the payment failed")
     lose_every_disk(mesh, then="mv trial state-c-1")
+    require(until(lambda: mesh.ctl("rules resume").code == 0, 40), "the rules did not resume")
     require(until(lambda: mesh.ask(timeout=2).status == 200, 40), "the service did not start")
     assert not until(lambda: mesh.ask(key="pay").status != 503, 5)

@@ -238,7 +238,7 @@ def test_a_store_that_has_lost_its_rules_or_may_have_gives_no_backup():
     mesh.start("c-1")
     mesh.found_again()
     require(until(lambda: mesh.local("c-1").get("rules"), 30), "no controller leads")
-    assert [mesh.ctl(words).code for words in backups] == [1, 1]
+    assert [mesh.ctl(words).code for words in backups] == [2, 2]
     stop_dropping("c-1")
     require(until(lambda: is_on_hold(mesh), 30), "the log was not put on hold")
     assert until(lambda: [mesh.ctl(words).code for words in backups] == [2, 2], 20)

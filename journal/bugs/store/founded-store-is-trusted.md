@@ -10,3 +10,5 @@
 **Cost.** `found --force` always needs `rules restore` or `resume`. Version numbers have thirteen digits after a skip.
 
 **Tests.** `test_a_restore_before_the_gateways_are_back_is_final_and_lowers_no_version` and `test_a_store_that_was_founded_by_force_overwrites_no_good_backup_and_repeats_no_version`.
+
+**Found on the way.** On busy cores, `only_once_a_restore_is_complete` showed that `resume` answered before it was stored, so a restart could undo it. It now answers afterwards.

@@ -184,8 +184,8 @@ void resume(const Routes& routes, const Call& call) {
       says_so ||
       (leader.is_on_hold() &&
        std::ranges::any_of(leader.editor().history().receipts() | std::views::values, is_restore_in_hold));
-  routes.logic().resume(!completes_restore);
-  call.respond(Response::json(summarise(leader)));
+  routes.logic().resume(!completes_restore,
+                        [&leader, respond = call.respond] { respond(Response::json(summarise(leader))); });
 }
 
 /// The checks come only when its turn does, so that a retry is recognised even if the undo data has gone
