@@ -86,6 +86,8 @@ def test_a_mesh_that_has_lost_its_profiles_too_runs_no_key_again(words, wiped):
     mesh.init()
     mesh.start(*mesh.nodes())
     mesh.must(words)
+    if "--force" in words:
+        mesh.must("rules resume")
     await_answers(mesh)
     runs_again = until(lambda: mesh.ask(key=key).label == "200", 5)
     with excused_if(words == "found" and "a1" in wiped and mesh.ask(key=key).label == "200 replay" and mesh.runs(key) == 2):
