@@ -1,0 +1,41 @@
+"""An application may accept an upload at once, and read it afterwards."""
+from pathlib import Path
+
+import pytest
+
+from rig.mesh import Mesh
+from rig.network import SERVICE
+from rig.open_bug import excused_if
+from rig.shell import require, sh, spawn, until
+
+SIZE = 3_000_000
+SERVER = """
+require('http').createServer((request, answer) => {
+  if (!request.url.startsWith('/batch-')) return answer.end();
+  let size = 0;
+  const note = () => require('fs').writeFileSync('.' + request.url, `${size}`);
+  request.on('data', part => size += part.length).on('end', note);
+  request.socket.on('close', () => request.complete || note());
+  answer.writeHead(202).end('accepted');
+}).listen(8080);
+"""
+
+
+def upload(address, name, host=None):
+    """How many bytes the server read of an upload that curl took for a success."""
+    said = sh(f"curl -fsS -m 30 --limit-rate 1M -H 'Idempotency-Key: {name}' --data-binary @batch http://{address}/{name}", host)
+    require(said == "accepted", said)
+    return int(until(lambda: Path(name).exists() and Path(name).read_text(), 10))
+
+
+@pytest.mark.open_bug("an early acceptance gets Connection: close, at which curl stops sending")
+def test_curl_sends_all_of_an_upload_that_was_accepted_early():
+    mesh = Mesh(own_applications=True)
+    Path("server.js").write_text(SERVER)
+    Path("batch").write_bytes(b"." * SIZE)
+    spawn("node", "node server.js", "app-a")
+    mesh.up()
+    require(upload(f"{mesh.address['app-a']}:8080", "batch-1") == SIZE, "the upload is cut without the mesh too")
+    size = upload(SERVICE, "batch-2", "client")
+    with excused_if(size >= 256 << 10):
+        assert size == SIZE
