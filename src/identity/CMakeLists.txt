@@ -1,2 +1,3 @@
 find_library(ipsec_mb IPSec_MB REQUIRED)
-seawall_library(identity config OpenSSL::SSL ${ipsec_mb})
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+seawall_library(identity config OpenSSL::SSL PkgConfig::sodium ${ipsec_mb})

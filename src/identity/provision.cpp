@@ -4,6 +4,8 @@
 #include <absl/strings/str_join.h>
 
 #include "config/key_scope.hpp"
+#include "identity/account_key.hpp"
+#include "identity/former_names.hpp"
 #include "identity/founding_permit.hpp"
 #include "identity/profile.hpp"
 
@@ -46,6 +48,7 @@ class Authority {
     }
     // Deleting it is how an operator replaces it.
     if (!exists(folder_ / files::kKnockKey)) make_secret(files::kKnockKey);
+    write_secret(files::kAccountKey, account_key_in_use());
     pair_ = KeyPair::read(folder_ / "ca");
   }
 
@@ -88,11 +91,14 @@ class Authority {
 
   /// Checks the change from the earlier description, and gives each gateway the slot that it had.
   void adopt(config::MeshConfig mesh, const std::string& text) {
+    FormerNames names;
     if (auto earlier = earlier_mesh()) {
       config::check_key_scopes(*earlier, mesh);
       earlier->recorded_slots = read_slots(folder_);
       mesh.recorded_slots = slot_names(*earlier);
+      names = follow_renames(read_former_names(folder_, *earlier), *earlier, mesh);
     }
+    write_former_names(folder_, names);
     write_file(folder_ / files::kSlots, absl::StrJoin(slot_names(mesh), "\n") + "\n");
     write_file(folder_ / files::kMesh, text, 0600);
   }
@@ -105,7 +111,21 @@ class Authority {
   void make_secret(const char* file) const {
     std::array<std::uint8_t, 32> key{};
     fill_secret(key);
+    write_secret(file, key);
+  }
+
+  void write_secret(const char* file, ByteView key) const {
     write_file(folder_ / file, absl::BytesToHexString(std::string(as_text(key))), 0600);
+  }
+
+  [[nodiscard]] AccountKey account_key_in_use() const {
+    if (exists(folder_ / files::kAccountKey)) return read_account_key(folder_);
+    // A profile comes first, since the ledger.key here may have just been replaced.
+    for (const std::string& holder : holders()) {
+      const Path profile = folder_.parent_path() / holder;
+      if (exists(profile / files::kLedgerKey)) return read_account_key(profile);
+    }
+    return read_account_key(folder_);
   }
 
   void create(const std::string& mesh) {
@@ -194,6 +214,8 @@ Provisioned provision_from(const std::string& text, const Path& description, con
     share_if(holder.role == Role::site, files::kSlots, 0644);
     share_if(!is_user(holder.role), files::kKnockKey, 0600);
     share_if(holder.role == Role::gateway, files::kLedgerKey, 0600);
+    share_if(holder.role == Role::gateway, files::kAccountKey, 0600);
+    share_if(holder.role == Role::gateway, files::kFormerNames, 0644);
   }
   result.fingerprint = fingerprint_of(out / holders.begin()->first);
   return result;

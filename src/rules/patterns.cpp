@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <charconv>
 #include <cstdint>
 #include <cstring>
@@ -26,6 +27,27 @@ bool end_segment(std::string& path) {
   return true;
 }
 
+/// With `decodes_first`, an escaped semicolon begins a parameter too.
+std::optional<std::string> read_path(std::string_view text, bool decodes_first) {
+  std::string path = "/";
+  bool is_in_parameter = false;
+  while (!text.empty()) {
+    if (text[0] == ';') {
+      const std::string_view parameter = text.substr(0, text.find('/'));
+      if (parameter.find_first_of("%\\") != std::string_view::npos) return std::nullopt;
+      text.remove_prefix(parameter.size());
+    } else if (const char c = take_decoded(text); c != '/' && c != '\\') {
+      is_in_parameter |= decodes_first && c == ';';
+      if (!is_in_parameter) path += c;
+    } else {
+      is_in_parameter = false;
+      if (!end_segment(path)) return std::nullopt;
+    }
+  }
+  if (!end_segment(path)) return std::nullopt;
+  return path;
+}
+
 }  // namespace
 
 bool matches_pattern(std::string_view pattern, std::string_view text) {
@@ -47,20 +69,29 @@ bool matches_pattern(std::string_view pattern, std::string_view text) {
 }
 
 std::optional<std::string> normal_path(std::string_view target) {
-  std::string path = "/";
-  while (!target.empty() && target[0] != '?' && target[0] != '#') {
-    if (target[0] == ';') {
-      const std::string_view parameter = target.substr(0, target.find_first_of("/?#"));
-      if (parameter.find_first_of("%\\") != std::string_view::npos) return std::nullopt;
-      target.remove_prefix(parameter.size());
-    } else if (const char c = take_decoded(target); c != '/' && c != '\\') {
-      path += c;
-    } else if (!end_segment(path)) {
-      return std::nullopt;
+  return read_path(target.substr(0, target.find_first_of("?#")), false);
+}
+
+std::vector<std::string> readings_of_path(std::string_view target) {
+  std::vector<std::string_view> texts = {target.substr(0, target.find('?'))};
+  if (const size_t hash = texts[0].find('#'); hash != std::string_view::npos)
+    texts.push_back(target.substr(0, hash));
+  // A parser of URLs takes what follows two slashes for a host.
+  for (size_t i = texts.size(); i-- > 0;) {
+    const std::string_view text = texts[i];
+    const size_t host = text.find_first_not_of("/\\");
+    if (host >= 2) texts.push_back(text.substr(std::min(text.find_first_of("/\\", host), text.size())));
+  }
+  std::vector<std::string> readings;
+  for (const std::string_view text : texts) {
+    for (const bool decodes_first : {false, true}) {
+      if (decodes_first && text.find('%') == std::string_view::npos) continue;
+      std::optional<std::string> path = read_path(text, decodes_first);
+      if (!path) return {};
+      if (std::ranges::count(readings, *path) == 0) readings.push_back(std::move(*path));
     }
   }
-  if (!end_segment(path)) return std::nullopt;
-  return path;
+  return readings;
 }
 
 }  // namespace seawall::rules

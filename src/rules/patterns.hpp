@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace seawall::rules {
 
@@ -15,5 +16,7 @@ bool matches_pattern(std::string_view pattern, std::string_view text);
 /// Nothing if it has a ".." segment, or a parameter that may hide one: applications disagree on where they
 /// lead.
 std::optional<std::string> normal_path(std::string_view target);
+/// The same for each way in which applications read the target. Empty if any has no normal path.
+std::vector<std::string> readings_of_path(std::string_view target);
 
 }  // namespace seawall::rules

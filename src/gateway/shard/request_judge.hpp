@@ -26,6 +26,7 @@ class RequestJudge {
   bool are_stale_ = false;
   bool has_rules_ = false;
   std::vector<Rule> rules_;  // in order of their actions
+  std::vector<std::uint64_t> restricted_accounts_;
   TraitKey key_;
   std::optional<ipc::SharedMemory> memory_;
   RuleMeters* meters_ = nullptr;

@@ -56,10 +56,6 @@ std::uint64_t network_of(const IpAddress& client) {
 
 }  // namespace
 
-TraitKey::TraitKey(const ledger::Keyring::Secret& secret) {
-  crypto_kdf_derive_from_key(key_.data(), key_.size(), 0, "sw-trait", secret.data());
-}
-
 std::uint64_t TraitKey::digest(std::string_view text) const {
   if (text.empty()) return 0;
   std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
@@ -67,13 +63,13 @@ std::uint64_t TraitKey::digest(std::string_view text) const {
   return absl::little_endian::Load64(hash.data());
 }
 
-std::uint64_t TraitKey::account_of(std::string_view credential) const {
+std::string_view TraitKey::without_scheme(std::string_view credential) {
   for (const std::string_view scheme : {"Bearer", "Basic", "Token"}) {
     if (!proxy::same_ignoring_case(credential.substr(0, scheme.size()), scheme)) continue;
     const size_t start = credential.find_first_not_of(" \t", scheme.size());
-    if (start > scheme.size() && start < credential.size()) return digest(credential.substr(start));
+    if (start > scheme.size() && start < credential.size()) return credential.substr(start);
   }
-  return digest(credential);
+  return credential;
 }
 
 admission::Traits RequestTraits::digests() const {

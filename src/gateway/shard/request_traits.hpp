@@ -2,7 +2,7 @@
 #pragma once
 
 #include "admission/fairness/traits.hpp"
-#include "ledger/keys/keyring.hpp"
+#include "identity/account_key.hpp"
 #include "proxy/worker/ticket.hpp"
 
 namespace seawall::gateway {
@@ -11,14 +11,17 @@ namespace seawall::gateway {
 class TraitKey {
  public:
   TraitKey() = default;
-  explicit TraitKey(const ledger::Keyring::Secret& secret);
+  explicit TraitKey(const identity::AccountKey& key) : key_(key) {}
 
   [[nodiscard]] std::uint64_t digest(std::string_view text) const;
   /// The digest of a credential, without a scheme such as "Bearer", which can be spelt in many ways.
-  [[nodiscard]] std::uint64_t account_of(std::string_view credential) const;
+  [[nodiscard]] std::uint64_t account_of(std::string_view credential) const {
+    return digest(without_scheme(credential));
+  }
+  static std::string_view without_scheme(std::string_view credential);
 
  private:
-  std::array<std::uint8_t, 16> key_{};
+  identity::AccountKey key_{};
 };
 
 /// A view of its two arguments.

@@ -38,7 +38,7 @@ RequestRules::RequestRules(node::Node& node, rollout::GatewayEnd& log, ipc::Shar
   node.api().add("GET", "/v1/request-rules", [this](const http::Request&, const http::Respond& respond) {
     respond(http::Response::json(status()));
   });
-  const TraitKey key(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey).secret());
+  const TraitKey key(identity::read_account_key(node.directories().config));
   node.api().add("POST", "/v1/account", [key](const http::Request& request, const http::Respond& respond) {
     const std::string_view credential = rules::trim(rules::plain_text(request.body));
     if (credential.empty() || credential.find('\n') != std::string_view::npos)

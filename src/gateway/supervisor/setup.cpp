@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "config/key_scope.hpp"
 #include "gateway/supervisor/key_headers.hpp"
+#include "identity/former_names.hpp"
 #include "identity/profile.hpp"
 #include "proxy/worker/context.hpp"
 
@@ -69,6 +70,8 @@ wire::Service load_service(const config::MeshConfig& mesh, const config::Service
   out.set_name(service.name);
   for (const Endpoint& endpoint : service.endpoints()) out.add_endpoints(endpoint.to_string());
   out.mutable_hosts()->Assign(service.hosts.begin(), service.hosts.end());
+  const std::vector<std::string> former = identity::read_former_names(profile, mesh)[service.name];
+  out.mutable_former_names()->Assign(former.begin(), former.end());
   try {
     const auto found = mesh.gateway.services.find(service.name);
     const auto settings =

@@ -66,7 +66,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
                        const handover::Header* predecessor)
     : node_(node),
       handlers_(std::move(handlers)),
-      trait_key_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey).secret()),
+      trait_key_(identity::read_account_key(node.directories().config)),
       loaded_(setup_for(node.profile(), node.directories().state, shards_needed(node.config().gateway))),
       shards_(node.loop(), std::move(shard_command), shards_needed(node.config().gateway)),
       shard_config_(node, shards_),

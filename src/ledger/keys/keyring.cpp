@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "identity/secret_file.hpp"
 #include "ledger/compression.hpp"
 #include "ledger/wire.hpp"
 
@@ -49,14 +50,8 @@ Keyring::Keyring(const Secret& secret) : secret_(secret) {
 }
 
 Keyring Keyring::load(const Path& file) {
-  const std::string text = read_file(file);
   Secret secret;
-  size_t size = 0;
-  const int failed =
-      sodium_hex2bin(secret.data(), secret.size(), text.data(), text.size(), " \r\n", &size, nullptr);
-  if (failed != 0 || size != secret.size()) {
-    throw InputError("{} must hold 64 hex digits; copy it from another gateway", file.string());
-  }
+  identity::read_secret(file, secret);
   return Keyring(secret);
 }
 

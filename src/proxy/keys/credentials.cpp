@@ -5,12 +5,8 @@
 
 namespace seawall::proxy {
 
-// A name that is missing here withholds an answer from a client whose address has changed; a name too many
-// could hand one to a stranger. Strangers' cookies are often equal, as a load balancer's are.
 bool is_usual_credential(const Field& field) {
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"Authorization", "Signature", "X-API-Key", "API-Key", "APIKey", "X-Auth-Token", "X-Access-Token"});
-  return std::ranges::any_of(kNames, [&](std::string_view name) { return field.is(name); });
+  return std::ranges::any_of(kUsualCredentials, [&](std::string_view name) { return field.is(name); });
 }
 
 bool holds_token(const Field& field) {

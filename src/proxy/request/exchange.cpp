@@ -228,7 +228,8 @@ Query Exchange::describe(Duration waited, bool found_no_application) {
           .fingerprint = request_.connection().fingerprint(),
           .sent = &sent_fields_,
           .subject = sender_.certificate ? std::string_view(sender_.certificate->subject) : "",
-          .credential_fields = service_->keys.credential_fields()};
+          .credential_fields = service_->keys.credential_fields(),
+          .former_names = service_->former_names};
 }
 
 Task<Next> Exchange::answer_alone() {

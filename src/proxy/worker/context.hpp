@@ -39,6 +39,7 @@ struct Service {
   bool counts_on_ack = false;
   bool offers_http2 = false;       ///< To clients.
   bool application_http2 = false;  ///< So a gRPC call can stream both ways.
+  std::vector<std::string> former_names;
 
   [[nodiscard]] bool is_at(const Endpoint& one) const { return std::ranges::count(endpoints, one) > 0; }
   /// Where that client has reached it.

@@ -138,6 +138,7 @@ std::shared_ptr<Service> Server::make_service(const wire::Service& declared, siz
       declared.has_passthrough() ? std::optional(declared.passthrough()) : std::nullopt,
       declared.count_on_ack() && !declared.application_http2(), declared.http2(),
       declared.application_http2());
+  service->former_names.assign(declared.former_names().begin(), declared.former_names().end());
   service->pool.request_trial = [this, name = declared.name()](const Endpoint& application) {
     wire::BodyTrial wanted;
     wanted.set_service(name);

@@ -45,7 +45,8 @@ struct Query {
   // For request rules, likewise.
   const SentFields* sent = nullptr;
   std::string_view subject;                        ///< Of its client's certificate.
-  std::span<const std::string> credential_fields;  ///< The service's own.
+  std::span<const std::string> credential_fields;  ///< The service's own, like the next.
+  std::span<const std::string> former_names;
 };
 
 struct Verdict {
