@@ -9,6 +9,7 @@
 #include "gateway/supervisor/certificate_flaws.hpp"
 #include "gateway/supervisor/resolver.hpp"
 #include "gateway/supervisor/setup.hpp"
+#include "identity/account_key.hpp"
 #include "identity/profile.hpp"
 #include "ledger/keys/keyring.hpp"
 #include "proxy/hiding/exposure.hpp"
@@ -101,6 +102,7 @@ std::vector<Finding> check_passwords(const config::Machine& site) {
 std::vector<Finding> check_ledger_key(const identity::Profile& profile) {
   try {
     ledger::Keyring::load(profile.folder / identity::files::kLedgerKey);
+    identity::read_account_key(profile.folder);
     return {};
   } catch (const Error& error) {
     return {{Level::error, "ledger", error.what(), "install this gateway's whole profile"}};

@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "gateway/gateway.hpp"
 #include "gateway/supervisor/setup.hpp"
+#include "identity/account_key.hpp"
 #include "identity/profile.hpp"
 #include "node/restart_check.hpp"
 
@@ -22,6 +23,7 @@ void check_as_successor(const node::Directories& directories, int format) {
                      node::version());
   const identity::Profile profile = identity::Profile::load(directories.config);
   ledger::Keyring::load(directories.config / identity::files::kLedgerKey);
+  identity::read_account_key(directories.config);
   TlsContexts contexts;
   for (const config::Service& service : profile.mesh.services)
     load_service(profile.mesh, service, directories.config, contexts);
