@@ -3,12 +3,15 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 namespace seawall::ledger {
+
+struct Holds;
 
 constexpr size_t kMaxKeyBytes = 255;
 /// A longer answer reaches its client but is not stored; a repeat gets Verdict::answer_withheld.
@@ -55,6 +58,7 @@ struct KeyedRequest {
   bool only_looks = false;
   /// Each name of its certificate, and then the subject alone, which releases up to 0.3.0 used.
   std::vector<KeyHolder> holders;
+  std::shared_ptr<Holds> holds;  ///< If given, it counts this request's claims.
 
   bool operator==(const KeyedRequest&) const = default;
 };
@@ -63,17 +67,16 @@ enum class Verdict : std::uint8_t {
   proceed,          ///< The key is ours. Take a permit and send the request.
   replay,           ///< Answer with the stored copy.
   running,          ///< 409: an earlier attempt has not finished. Close the connection after it.
-  held,             ///< 409: it was not sent, but voters that are now out of reach may hold its claim.
   outcome_lost,     ///< 409: an earlier attempt may have reached the application. Close likewise.
   answer_withheld,  ///< 409: this client was answered, under another credential or at too great a length.
   mismatch,         ///< 422: the key was used for another method, host, target or body.
-  unavailable,      ///< 503 with Retry-After: no majority, or the ledger is full. The key is not used up.
+  unavailable,      ///< 503 with Retry-After: no majority, or the ledger is full. Holds tells of the key.
   in_use,           ///< 409: a request with another credential was answered, and nothing says whose it was.
   run_elsewhere,    ///< The outcome is lost, but the origin that had the request knows its key and can repeat
                     ///< it.
   off_chain,        ///< 409: as `mismatch`, but the other request may have redirected this one's client.
 };
-constexpr size_t kVerdictCount = 11;
+constexpr size_t kVerdictCount = 10;
 
 std::string_view to_string(Verdict verdict);
 

@@ -27,20 +27,22 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"blocked", 403, false,
      "A rule of the service's operator refuses this request. This attempt was not carried out."},
     {"rate_limited", 429, false, "Too many requests of this kind. This attempt was not carried out."},
-    {"over_cap", 503, false, "The service is at its limit. The request was not carried out."},
+    {"over_cap", 503, false, "The service is at its limit. This attempt was not carried out."},
     {"slow_down", 503, false,
-     "Too many requests from this address, which did not wait as it was told to. The request was not carried "
-     "out."},
-    {"gateway_busy", 503, true, "The gateway is at its limit. The request was not carried out."},
-    {"no_application", 503, false, "The service cannot be reached. The request was not carried out."},
-    {"ledger_unavailable", 503, false, "The key cannot be recorded now. The request was not carried out."},
+     "Too many requests from this address, which did not wait as it was told to. This attempt was not "
+     "carried out."},
+    {"gateway_busy", 503, true, "The gateway is at its limit. This attempt was not carried out."},
+    {"no_application", 503, false, "The service cannot be reached. This attempt was not carried out."},
+    {"ledger_unavailable", 503, false,
+     "The key cannot be looked up now. This attempt was not carried out, but an earlier one may have been."},
     {"out_of_turn", 503, false,
      "An earlier request on this connection is not known to have reached the service. This one was not "
      "carried "
      "out."},
     {"key_running", 409, true, "An earlier request with this key may still be running. Try again."},
     {"key_held", 409, true,
-     "The request was not carried out, but its key is held until a network fault ends."},
+     "This attempt was not carried out, but an earlier one may have been. The key may be held until a "
+     "network fault ends. Try again with the same key."},
     {"key_outcome_lost", 409, true,
      "An earlier request with this key may have been carried out, and its answer was lost. This attempt was "
      "not."},
@@ -106,6 +108,11 @@ Answer answer_for(Refusal refusal) {
 
 bool closes_connection(Refusal refusal) {
   return wording(refusal).closes;
+}
+
+bool implies_unused_key(Refusal refusal) {
+  return !to_string(refusal).starts_with("key_") && refusal != Refusal::outcome_unknown &&
+         refusal != Refusal::application_timeout;
 }
 
 bool is_for_room(Refusal refusal) {

@@ -48,6 +48,8 @@ Answer answer_for(Refusal refusal);
 bool closes_connection(Refusal refusal);
 /// As against one that says what is wrong with the request or its key.
 bool is_for_room(Refusal refusal);
+/// Whether its client may take it that this attempt has left the key as it was.
+bool implies_unused_key(Refusal refusal);
 
 enum class Ending : std::uint8_t {
   client_closed,

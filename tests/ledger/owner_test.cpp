@@ -225,20 +225,6 @@ TEST_F(OneClaim, IsOpenUntilItIsSettled) {
   EXPECT_FALSE(owner.is_open(1));
 }
 
-TEST(Owner, SaysSoIfAPartitionStopsItsRelease) {
-  bool cut_off = false;
-  Owner owner(1, {[&](NodeId id) { return id.value == 0 || !cut_off; }, [](NodeId, std::string_view) {}});
-  owner.set_layout(Layout(roster_with(kThreeVoters)));
-  std::vector<bool> lingering;
-  const auto note = [&](const Finding& finding) { lingering.push_back(finding.lingers); };
-  const Instant now{1h};
-  owner.claim(kClaim, "", note, now);
-  cut_off = true;
-  owner.claim(kClaim, "", note, now);
-  owner.tick(now + kClaimWindow);
-  EXPECT_EQ(lingering, (std::vector{true, false}));
-}
-
 class UnstoredRelease : public testing::Test {
  protected:
   UnstoredRelease() {
@@ -283,7 +269,7 @@ TEST(Outbox, SendsABacklogOnlyAsFastAsItIsStored) {
     });
     ASSERT_GT(bytes, 0);
     ASSERT_LT(bytes, 40 << 20);
-    while (stored < batches) outbox.handle_reply({{++stored, 1}, 1});
+    while (stored < batches) outbox.handle_reply({{++stored, 1}, 1}, {}, [](std::string_view) {});
   }
 }
 

@@ -1,6 +1,7 @@
 #include "gateway/shard/request_admitter.hpp"
 
 #include "gateway/shard/redirect_trace.hpp"
+#include "ledger/claim/holds.hpp"
 
 namespace seawall::gateway {
 namespace {
@@ -34,18 +35,10 @@ ledger::KeyedRequest keyed_request(std::string_view service, const proxy::Keyed&
           .holders = keyed.holders};
 }
 
-bool reaches_most_gateways(node::ShardNode& node) {
-  const size_t others =
-      std::ranges::count_if(node.mesh().peers(config::Role::gateway), &mesh::Peer::reachable);
-  return 2 * (others + 1) > node.config().gateways().size();
-}
-
 Refusal refusal_for(ledger::Verdict verdict) {
   switch (verdict) {
     case ledger::Verdict::running:
       return Refusal::key_running;
-    case ledger::Verdict::held:
-      return Refusal::key_held;
     case ledger::Verdict::outcome_lost:
       return Refusal::key_outcome_lost;
     case ledger::Verdict::answer_withheld:
@@ -81,13 +74,28 @@ class RequestAdmitter::Case final : public proxy::Ticket {
       : Ticket(admitter.decided), admitter_(admitter), admission_(admitter.admission_.shard()) {}
 
   ~Case() override {
+    if (holds_) holds_->on_none = nullptr;
+    give_up();
+  }
+
+  void give_up() override {
     permit_.reset();
+    unanswered_.unlink();
     free_unused_key();
-    if (has_place_) {
+    if (holds_) holds_->is_withdrawn = true;
+    if (std::exchange(has_place_, false)) {
       admission_.finish(request_);
       --admitter_.report_.levels.at_applications;
     }
     close();
+  }
+
+  Key watch_key() override {
+    if (!holds_) return Key::free;
+    if (holds_->is_stuck) return Key::stuck;
+    if (holds_->attempts == 0) return Key::free;
+    holds_->on_none = [this] { stir(); };
+    return Key::held;
   }
 
   void claim_early(std::string_view service, proxy::Keyed keyed) {
@@ -97,12 +105,12 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     claim();
   }
 
-  void check_deadline(Instant now, bool can_free_keys) {
+  void check_deadline(Instant now) {
     if (now < deadline_) return;
     if (!is_open_) return drop_claim();
     if (screened_.is_refusal()) return refuse_as_screened(now);
     admitter_.watched_.erase(this);
-    if (can_free_keys && admission_.is_crowded(request_.service, screened_.weight)) refuse(Refusal::over_cap);
+    if (admission_.is_crowded(request_.service, screened_.weight)) refuse(Refusal::over_cap);
   }
 
   void mark_sent(const Endpoint& application) override {
@@ -120,6 +128,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   }
 
   void leave_key_unused(int status) override { key_unused_by_ = status; }
+  [[nodiscard]] bool leaves_key_unused() const override { return key_unused_by_.has_value(); }
 
   void report_delivered(Instant arrived) override {
     if (permit_) permit_->report_delivered(arrived);
@@ -213,12 +222,14 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   }
 
   void claim() {
-    admitter_.ledger_.claim(keyed_request(service_, keyed_, is_partial_),
-                            claiming_.emplace().guard([this](ledger::Decision decision) {
-                              claiming_.reset();
-                              claim_ = std::move(decision.claim);
-                              is_open_ ? on_claim(std::move(decision)) : hold_early_claim();
-                            }));
+    if (!holds_) holds_ = std::make_shared<ledger::Holds>();
+    ledger::KeyedRequest request = keyed_request(service_, keyed_, is_partial_);
+    request.holds = holds_;
+    admitter_.ledger_.claim(request, claiming_.emplace().guard([this](ledger::Decision decision) {
+      claiming_.reset();
+      claim_ = std::move(decision.claim);
+      is_open_ ? on_claim(std::move(decision)) : hold_early_claim();
+    }));
   }
 
   void hold_early_claim() {
@@ -229,8 +240,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   void on_claim(ledger::Decision decision) {
     if (screened_.kind == admission::Decision::Kind::detour) return take_detour(screened_);
     // Any early verdict but a yes may be out of date by the request's turn.
-    if (std::exchange(is_early_, false) && !claim_ && decision.verdict != ledger::Verdict::held)
-      return claim();
+    if (std::exchange(is_early_, false) && !claim_) return claim();
     if (decision.verdict == ledger::Verdict::mismatch || decision.verdict == ledger::Verdict::off_chain ||
         (decision.verdict == ledger::Verdict::in_use && keyed_.may_seek_challenge))
       return look_for_trace(decision.verdict);
@@ -279,8 +289,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void on_permit(admission::Decision decision) {
     if (decision.kind == admission::Decision::Kind::detour) return take_detour(decision);
-    if (decision.is_refusal())
-      return refuse(is_key_stuck() ? Refusal::key_held : refusal_for(decision), decision.move_client);
+    if (decision.is_refusal()) return refuse(refusal_for(decision), decision.move_client);
     permit_.emplace(admitter_.admission_, request_);
     if (request_.kind == admission::Request::Kind::brief && !unanswered_.is_linked()) {
       unanswered_.since = screened_.screened;
@@ -297,7 +306,6 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   /// Refuses it so if that gateway is out of reach.
   void take_detour(std::optional<config::NodeId> gateway, Refusal otherwise, bool move_on) {
-    if (is_key_stuck()) return refuse(Refusal::key_held, move_on);
     const auto host = gateway && hops_ < kMostHops ? admitter_.router_.reach(*gateway) : std::nullopt;
     if (!host) return refuse(otherwise, true);
     Verdict::Detour detour{host->address};
@@ -321,8 +329,6 @@ class RequestAdmitter::Case final : public proxy::Ticket {
             .from_bot = screened_.is_from_bot,
             .lacks_room = screened_.lacks_room});
   }
-
-  [[nodiscard]] bool is_key_stuck() const { return claim_ && !claim_->can_release(); }
 
   void free_unused_key() {
     if (!claim_ || !key_unused_by_) return;
@@ -356,6 +362,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   std::string trace_key_;  // only once it is needed
   bool is_partial_ = false;
   bool is_early_ = false;
+  std::shared_ptr<ledger::Holds> holds_;  ///< From its first claim.
   std::optional<Lifetime> claiming_;
   std::optional<ledger::Claim> claim_;
   Instant deadline_;
@@ -377,7 +384,7 @@ RequestAdmitter::RequestAdmitter(node::ShardNode& node, admission::ShardEnd& adm
       router_(router),
       is_protected_(std::move(is_protected)),
       report_(report),
-      deadlines_(node.loop(), [this](Instant now) { check_deadlines(now, reaches_most_gateways(node_)); }) {}
+      deadlines_(node.loop(), [this](Instant now) { check_deadlines(now); }) {}
 
 std::unique_ptr<proxy::Ticket> RequestAdmitter::new_ticket() {
   return std::make_unique<Case>(*this);
@@ -461,8 +468,8 @@ std::string_view RequestAdmitter::name_of_site(std::uint32_t site) const {
   return member != nullptr ? std::string_view(member->name) : "";
 }
 
-void RequestAdmitter::check_deadlines(Instant now, bool can_free_keys) {
-  for (auto next = watched_.begin(); next != watched_.end();) (*next++)->check_deadline(now, can_free_keys);
+void RequestAdmitter::check_deadlines(Instant now) {
+  for (auto next = watched_.begin(); next != watched_.end();) (*next++)->check_deadline(now);
   if (!watched_.empty()) deadlines_.set(Clock::now() + kCheckPeriod);
 }
 

@@ -24,9 +24,10 @@ class Claim::Holder {
     if (twin) twin->mark_sent();
   }
 
-  [[nodiscard]] bool can_release() const {
-    const auto claimant = claimant_.lock();
-    return claimant && claimant->owner().can_release(ticket_) && (!twin || twin->can_release());
+  void mark_unsent() {
+    sent = false;
+    if (const auto claimant = claimant_.lock()) claimant->mark_unsent(ticket_);
+    if (twin) twin->mark_unsent();
   }
 
   [[nodiscard]] bool is_repeat() const {
@@ -61,14 +62,11 @@ void Claim::join(Claim former) {
   former.holder_->twin = std::move(holder_->twin);
   holder_->twin = std::move(former.holder_);
 }
-bool Claim::can_release() const {
-  return holder_->can_release();
-}
 void Claim::mark_sent() {
   holder_->mark_sent();
 }
 void Claim::mark_unsent() {
-  holder_->sent = false;
+  holder_->mark_unsent();
 }
 
 void Claim::complete(std::optional<std::string_view> answer, int status) {

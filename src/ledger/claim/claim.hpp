@@ -23,8 +23,6 @@ class Claim {
 
   /// Makes it stand for the same request's claim in a former scope too.
   void join(Claim former);
-  /// False if a retry elsewhere would not learn in time that the key is free again.
-  [[nodiscard]] bool can_release() const;
   /// Call it just before the first byte goes to the application.
   void mark_sent();
   /// Takes mark_sent() back, when it is certain that the request was not carried out.

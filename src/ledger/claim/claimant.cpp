@@ -22,7 +22,8 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
                              std::string_view batch) { courier_.send({to, mesh::kVoterLane}, batch); },
               .on_attempt = [this](const Attempt& attempt) { unsent_.add(attempt); },
               .reaches_most_seats = [this] { return reaches_most_seats(); },
-              .may_send = [this](NodeId voter) { return may_send(voter); }},
+              .may_send = [this](NodeId voter) { return may_send(voter); },
+              .is_own = [this](NodeId voter) { return voter == mesh_.self(); }},
              owners),
       inquiries_(run_, courier_, live_owners_, owner_),
       flush_(
@@ -128,7 +129,8 @@ void Claimant::claim(const KeyedRequest& request, std::function<void(Decision)> 
              .is_repeatable = edition->repeat_lost && !request.is_partial && !request.only_looks,
              .earlier_bindings = std::move(earlier_bindings),
              .walk = {{std::string(request.host), std::string(request.target), std::string(request.cookies)}},
-             .may_seek_challenge = request.may_seek_challenge});
+             .may_seek_challenge = request.may_seek_challenge,
+             .holds = request.holds});
 }
 
 std::string_view Claimant::Case::binding_beside(const Attempt* rival) const {
@@ -141,12 +143,13 @@ void Claimant::try_claim(Case claim) {
   const Attempt attempt = claim.attempt;
   std::string note = claim.note;
   const Owner::Answers answers = claim.answers;
+  std::shared_ptr<Holds> holds = claim.holds;
   owner_.claim(
       attempt, std::move(note),
       [this, claim = std::move(claim)](Finding finding) mutable {
         weigh(std::move(claim), std::move(finding));
       },
-      Clock::now(), answers);
+      Clock::now(), answers, std::move(holds));
   flush_.request();
 }
 
@@ -269,7 +272,8 @@ void Claimant::repeat(Case claim, Finding finding) {
 
 void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
   if (verdict == Verdict::mismatch) verdict = claim.walk.as_misfit;
-  if (claim.attempt.request != Request::look) ++verdicts_[static_cast<size_t>(verdict)];
+  const bool is_withdrawn = claim.holds && claim.holds->is_withdrawn;
+  if (claim.attempt.request != Request::look && !is_withdrawn) ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
   if (finding.won) {
     // Only they lead to this key, so they must not expire before its claim, nor before its outcome.

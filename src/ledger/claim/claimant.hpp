@@ -47,6 +47,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   /// Encrypts the answer, if the state is answered.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
+  void mark_unsent(const Ticket& ticket) { unsent_.add(ticket.attempt); }
   /// Call it after using owner() directly.
   void flush_soon() { flush_.request(); }
 
@@ -76,6 +77,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
     std::vector<std::string> earlier_bindings;
     Walk walk;
     bool may_seek_challenge = false;
+    std::shared_ptr<Holds> holds;
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
     [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;

@@ -50,11 +50,14 @@ void Outbox::flush(std::uint64_t owner_run, size_t window_bytes,
   }
 }
 
-void Outbox::handle_reply(const ReplyHead& reply) {
+void Outbox::handle_reply(const ReplyHead& reply, Instant now,
+                          absl::FunctionRef<void(std::string_view)> on_stored) {
+  last_reply_ = now;
   const auto sent = unconfirmed_.find(reply.batch.id);
   if (sent == unconfirmed_.end()) return;
   sent->second.failed = reply.voter_run == 0;
   if (sent->second.failed) return;
+  on_stored(sent->second.updates());
   unconfirmed_bytes_ -= sent->second.message.size();
   if (sent->second.message.capacity() <= kMaxSpareBytes) spare_.message = std::move(sent->second.message);
   unconfirmed_.erase(sent);

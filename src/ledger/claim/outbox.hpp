@@ -3,10 +3,13 @@
 // refused.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <functional>
 #include <map>
 
+#include "base/time.hpp"
 #include "ledger/wire.hpp"
 
 namespace seawall::ledger {
@@ -15,11 +18,17 @@ class Outbox {
  public:
   void add_ask(const Attempt& attempt, std::string_view note);
   void add_update(const Attempt& attempt, std::string_view answer);
+  /// Makes sure that the voter has something to reply to.
+  void probe() {
+    if (queue_.empty()) room_for(0);
+  }
 
   /// Passes what was added to `send`, in wrapped batches of bounded size, as far as the window allows. The
   /// rest waits here, where it cannot overfill the session, or be lost with it.
   void flush(std::uint64_t owner_run, size_t window_bytes, const std::function<void(std::string_view)>& send);
-  void handle_reply(const ReplyHead& reply);
+  /// Passes the updates that it confirms to `on_stored`.
+  void handle_reply(const ReplyHead& reply, Instant now, absl::FunctionRef<void(std::string_view)> on_stored);
+  [[nodiscard]] Instant last_reply() const { return last_reply_; }
 
   /// Queues again the updates that the voter failed to store, or after a new session, all that it has not
   /// stored.
@@ -56,6 +65,7 @@ class Outbox {
   std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Sent> unconfirmed_;
   size_t unconfirmed_bytes_ = 0;
+  Instant last_reply_;
 };
 
 }  // namespace seawall::ledger

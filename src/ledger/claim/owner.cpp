@@ -16,6 +16,8 @@ constexpr Duration kAskingSpan = 3s;
 /// With most seats out of reach no replacement would help, and a refusal is due within 2 s.
 constexpr Duration kAskingSpanIfCutOff = 1500ms;
 constexpr std::uint64_t kTicksUntilCutOff = 4;
+/// A voter that replied so lately is taken to be within hearing.
+constexpr Duration kFreshReply = 50ms;
 /// A longer answer is fetched apart. The votes on all claims that may be pending must fit in a session.
 constexpr std::int32_t kInlineAnswerBytes = 2048;
 
@@ -111,22 +113,22 @@ void Owner::redirect_updates(const Layout& earlier) {
 }
 
 void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
-                  Answers answers) {
-  if (queue_.empty() && throttle_.allows_another(pending_.size())) {
-    start(attempt, std::move(note), std::move(on_finding), now, answers);
+                  Answers answers, std::shared_ptr<Holds> holds) {
+  Ticket ticket{attempt, std::move(holds)};
+  if (queue_.empty() && throttle_.allows_another(pending_.size()) && !ticket.is_withdrawn()) {
+    start(std::move(ticket), std::move(note), std::move(on_finding), now, answers);
   } else {
-    queue_.push_back({attempt, std::move(note), std::move(on_finding), now, answers});
+    queue_.push_back({std::move(ticket), std::move(note), std::move(on_finding), now, answers});
   }
 }
 
 void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
-  start({.key = key, .request = Request::look}, {}, std::move(on_finding), now, Answers::of_any_voter);
+  start({{.key = key, .request = Request::look}}, {}, std::move(on_finding), now, Answers::of_any_voter);
 }
 
-void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
-                  Answers answers) {
+void Owner::start(Ticket ticket, std::string note, OnFinding on_finding, Instant now, Answers answers) {
   Poll& poll = pending_.add();
-  poll.ticket = {attempt};
+  poll.ticket = std::move(ticket);
   poll.finding = {};
   poll.ticket.attempt.owner_run = run_;
   poll.ticket.attempt.number = pending_.newest();
@@ -134,7 +136,9 @@ void Owner::start(const Attempt& attempt, std::string note, OnFinding on_finding
   poll.began = now;
   poll.answers = answers;
   poll.on_finding = std::move(on_finding);
+  poll.is_probing = !poll.only_looks();
   if (!poll.only_looks()) links_.on_attempt(poll.ticket.attempt);
+  if (!poll.only_looks() && poll.ticket.holds) ++poll.ticket.holds->attempts;
   enter_open_term(poll);
   ask_voters(poll);
   if (++unflushed_claims_ >= kFullBatchClaims) flush();
@@ -155,19 +159,40 @@ bool Owner::usable(NodeId voter) {
   return links_.reachable(voter) && !congested(voter);
 }
 
+bool Owner::hears_a_voter(const Poll& poll) {
+  return std::ranges::any_of(layout_.voters(poll.range()), [&](NodeId voter) {
+    return outboxes_[voter].last_reply() >= poll.began - kFreshReply || links_.is_own(voter);
+  });
+}
+
+// A claim that is sent into silence may hold its key, and learns nothing of earlier attempts.
 void Owner::ask_voters(Poll& poll) {
+  poll.is_probing = poll.is_probing && !hears_a_voter(poll);
+  if (poll.is_probing) probing_.insert(poll.ticket.attempt.number);
   for (Ballot& ballot : poll.ballots) {
     const NodeId voter = ballot.voter.member.node;
     if (ballot.awaited || !usable(voter)) continue;
+    if (poll.is_probing) {
+      outboxes_[voter].probe();
+      continue;
+    }
     ballot.awaited = true;
+    poll.ticket.holders.push_back(voter);
     if (!has(poll.ticket.asked, voter)) poll.ticket.asked.push_back(voter);
     outboxes_[voter].add_ask(with_answer_limit(poll.ticket.attempt, kInlineAnswerBytes), poll.note);
+  }
+}
+
+void Owner::ask_after_probes() {
+  for (const std::uint64_t number : std::exchange(probing_, {})) {
+    if (Poll* poll = pending_.find(number); poll != nullptr && poll->is_probing) ask_voters(*poll);
   }
 }
 
 void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   const bool is_ours = ticket.attempt.owner_run == run_;
   if (is_ours) won_.erase(ticket.attempt.number);
+  if (ticket.holds) state == State::released ? releases_.await(ticket) : ticket.holds->end_one();
   const auto voters = layout_.voters(range_of(ticket.attempt.key));
   // A voter that was not asked may have copied the claim, and a key must not stay held for want of a release.
   const bool all_should_hear = (state == State::released && !ticket.asked.empty()) || !is_ours;
@@ -184,7 +209,11 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
 void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
   const auto head = take<ReplyHead>(reply);
   if (!head || head->batch.owner_run != run_) return;
-  if (const auto outbox = outboxes_.find(from); outbox != outboxes_.end()) outbox->second.handle_reply(*head);
+  if (const auto outbox = outboxes_.find(from); outbox != outboxes_.end()) {
+    outbox->second.handle_reply(*head, now,
+                                [&](std::string_view updates) { releases_.confirm(from, updates, layout_); });
+  }
+  ask_after_probes();
 
   while (const auto vote = take<Vote>(reply)) {
     Poll* poll = pending_.find(vote->number);
@@ -204,6 +233,8 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
     auto* ballot =
         std::ranges::find(poll->ballots, from, [](const Ballot& one) { return one.voter.member.node; });
     if (ballot == poll->ballots.end()) continue;
+    Ticket::Voters& holders = poll->ticket.holders;
+    if (vote->kind != Vote::Kind::yes && has(holders, from)) holders.erase(std::ranges::find(holders, from));
     *ballot = {.voter = {{from, head->voter_run}, vote->complete},
                .vote = vote->kind,
                .shows_open = vote->kind == Vote::Kind::no && !has_outcome,
@@ -219,7 +250,7 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
 
 bool Owner::awaits_votes(const Poll& poll) const {
   return std::ranges::any_of(poll.ballots, [&](const Ballot& ballot) {
-    return ballot.awaited && links_.reachable(ballot.voter.member.node);
+    return (ballot.awaited || poll.is_probing) && links_.reachable(ballot.voter.member.node);
   });
 }
 
@@ -245,7 +276,7 @@ void Owner::review(std::uint64_t number, Instant now) {
   Poll& poll = *pending_.find(number);
   const History& history = layout_.history(poll.range());
   const Attempt* rival = leading_attempt(poll.finding.rivals);
-  const bool late = now - poll.began >= kClaimWindow;
+  const bool late = now - poll.began >= kClaimWindow || poll.ticket.is_withdrawn();
   const bool decided = !late && history.decides(poll.voters(true, false));
   const bool won = decided && !poll.only_looks() && (rival == nullptr || rival->is_open());
   const bool heard = won || history.decides(poll.voters(true, true));
@@ -263,6 +294,7 @@ void Owner::review(std::uint64_t number, Instant now) {
     throttle_.on_quick(pending_.size());
   }
   fetches_.end(number);
+  probing_.erase(number);
   pending_.remove(number, [&](Poll& ended) { finish(ended, won); });
 }
 
@@ -273,13 +305,12 @@ void Owner::finish(Poll& poll, bool won) {
     poll.finding.won = std::move(poll.ticket);
     return on_finding(std::move(poll.finding));
   }
-  if (!poll.only_looks()) {
-    poll.finding.lingers = !can_release(poll.ticket);
-    settle(poll.ticket, State::released);
-  }
+  // No answer could call a key unused under which an earlier attempt was sent, so none waits for this release.
+  const Attempt* leading = leading_attempt(poll.finding.rivals);
+  if (leading != nullptr && leading->state != State::claimed) poll.ticket.holders.clear();
+  if (!poll.only_looks()) settle(poll.ticket, State::released);
   // Of claims that split the vote, the highest is the one that goes on, so a repeat should hear of that one.
-  if (const Attempt* rival = leading_attempt(poll.finding.rivals);
-      rival != nullptr && rival->state == State::claimed)
+  if (leading != nullptr && leading->state == State::claimed)
     std::ranges::sort(poll.finding.rivals, std::greater(), rank_of);
   // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
   const bool may_be_kept = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
@@ -297,14 +328,14 @@ void Owner::finish(Poll& poll, bool won) {
 
 void Owner::start_queued(Instant now) {
   while (!queue_.empty()) {
-    const bool overdue = now - queue_.front().since >= kMaxQueueing;
+    const bool overdue = now - queue_.front().since >= kMaxQueueing || queue_.front().ticket.is_withdrawn();
     if (!overdue && !throttle_.allows_another(pending_.size())) return;
     Queued claim = std::move(queue_.front());
     queue_.pop_front();
     if (overdue) {
       claim.on_finding({});
     } else {
-      start(claim.attempt, std::move(claim.note), std::move(claim.on_finding), now, claim.answers);
+      start(std::move(claim.ticket), std::move(claim.note), std::move(claim.on_finding), now, claim.answers);
     }
   }
 }
@@ -361,6 +392,8 @@ void Owner::tick(Instant now) {
   });
   start_fetches();
   start_queued(now);
+  releases_.tick(
+      [this](NodeId voter) { return ticks_cut_off_ >= kTicksUntilCutOff && !links_.reachable(voter); });
   if (now < next_repeat_) return;
   next_repeat_ = now + kRepeatPeriod;
   for (auto& [voter, outbox] : outboxes_) outbox.repeat_failed();
@@ -391,15 +424,8 @@ bool Owner::has_unstored_updates() const {
 }
 
 bool Owner::is_idle() const {
-  return pending() == 0 && std::ranges::all_of(outboxes_, [](const auto& one) { return one.second.empty(); });
-}
-
-bool Owner::can_release(const Ticket& ticket) const {
-  const Term& term = layout_.open_term(range_of(ticket.attempt.key));
-  const auto is_reachable = [this](NodeId voter) { return links_.reachable(voter); };
-  return std::ranges::all_of(ticket.asked, is_reachable) ||
-         std::cmp_greater_equal(std::ranges::count_if(term.members, is_reachable, &Member::node),
-                                term.quorum);
+  return pending() == 0 && releases_.empty() &&
+         std::ranges::all_of(outboxes_, [](const auto& one) { return one.second.empty(); });
 }
 
 }  // namespace seawall::ledger

@@ -14,8 +14,8 @@
 #include "ledger/claim/fetches.hpp"
 #include "ledger/claim/numbered.hpp"
 #include "ledger/claim/outbox.hpp"
+#include "ledger/claim/releases.hpp"
 #include "ledger/claim/throttle.hpp"
-#include "ledger/membership/layout.hpp"
 
 namespace seawall::ledger {
 
@@ -32,20 +32,10 @@ constexpr Duration flush_period(size_t owners_in_mesh) {
 /// Votes that are on their way are waited for this long.
 constexpr Duration kClaimWindow = 6s;
 
-/// An attempt, and who knows of it.
-struct Ticket {
-  using Voters = absl::InlinedVector<NodeId, 4>;
-
-  Attempt attempt;
-  Voters asked;
-  std::vector<Attempt> redirects;  ///< Copies of those that it followed, to be stored with its outcome.
-};
-
 /// How asking ended. If the attempt did not win it has been released.
 struct Finding {
   std::optional<Ticket> won;
   bool majority_heard = false;  ///< Those who voted know of every claim that has won.
-  bool lingers = false;         ///< Its release cannot reach enough voters for now.
   Attempts rivals;              ///< The other attempts, from all voters that answered.
   std::string answer;           ///< Of the leading one.
 };
@@ -67,6 +57,8 @@ class Owner {
     std::function<bool()> reaches_most_seats = [] { return true; };
     /// Asked when there is something to send. After a no, call flush() again.
     std::function<bool(NodeId)> may_send = [](NodeId) { return true; };
+    /// Whether the voter is this gateway's own, which no partition can silence.
+    std::function<bool(NodeId)> is_own = [](NodeId) { return true; };
   };
 
   /// `run` names it, and is never used again. It is one of `owners` at its gateway, which share some limits.
@@ -76,7 +68,7 @@ class Owner {
 
   /// Both call back once, from a later call. `attempt` has its key, binding, origin and request.
   void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
-             Answers answers = Answers::of_any_voter);
+             Answers answers = Answers::of_any_voter, std::shared_ptr<Holds> holds = {});
   void look_up(const Key& key, OnFinding on_finding, Instant now);
   /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
@@ -100,8 +92,6 @@ class Owner {
   }
   /// Whether some outcome or release is on the disk of no voter within reach.
   [[nodiscard]] bool has_unstored_updates() const;
-  /// Whether every quorum that could hold this attempt would hear of its release.
-  [[nodiscard]] bool can_release(const Ticket& ticket) const;
 
  private:
   struct Ballot {
@@ -122,6 +112,7 @@ class Owner {
     Finding finding;
     OnFinding on_finding;
     Answers answers{};
+    bool is_probing = false;  ///< It is not sent until one of its voters has been heard.
 
     [[nodiscard]] Range range() const { return range_of(ticket.attempt.key); }
     [[nodiscard]] bool only_looks() const { return ticket.attempt.request == Request::look; }
@@ -132,16 +123,18 @@ class Owner {
   };
 
   struct Queued {
-    Attempt attempt;
+    Ticket ticket;
     std::string note;
     OnFinding on_finding;
     Instant since;
     Answers answers;
   };
 
-  void start(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now, Answers answers);
+  void start(Ticket ticket, std::string note, OnFinding on_finding, Instant now, Answers answers);
   void enter_open_term(Poll& poll);
   void ask_voters(Poll& poll);
+  [[nodiscard]] bool hears_a_voter(const Poll& poll);
+  void ask_after_probes();
   void redirect_updates(const Layout& earlier);
   [[nodiscard]] bool congested(NodeId voter);
   [[nodiscard]] bool usable(NodeId voter);
@@ -168,6 +161,8 @@ class Owner {
   std::uint64_t ticks_cut_off_ =
       0;  ///< From most seats. Ticks, so that a pause of this process does not count.
 
+  std::set<std::uint64_t> probing_;
+  Releases releases_{run_};
   Fetches fetches_;
   Throttle throttle_;
   std::deque<Queued> queue_;  ///< Claims that the throttle is holding back.

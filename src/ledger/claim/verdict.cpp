@@ -4,7 +4,7 @@ namespace seawall::ledger {
 
 std::string_view to_string(Verdict verdict) {
   constexpr std::array<std::string_view, kVerdictCount> kNames{
-      "proceed",  "replay",      "running", "held",          "outcome_lost", "answer_withheld",
+      "proceed",  "replay",      "running", "outcome_lost",  "answer_withheld",
       "mismatch", "unavailable", "in_use",  "run_elsewhere", "off_chain"};
   return kNames[static_cast<size_t>(verdict)];
 }
@@ -13,7 +13,7 @@ Verdict judge(Finding& finding, const Key& key, std::string_view binding, const 
               const IsAlive& is_alive) {
   if (finding.won) return Verdict::proceed;
   const Attempt* rival = leading_attempt(finding.rivals);
-  if (rival == nullptr) return finding.lingers ? Verdict::held : Verdict::unavailable;
+  if (rival == nullptr) return Verdict::unavailable;
   // Without a majority, a bare claim may never have won, or may have been released.
   if (rival->state == State::claimed && !finding.majority_heard) return Verdict::unavailable;
   if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;

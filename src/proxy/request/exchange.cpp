@@ -327,9 +327,11 @@ Task<Next> Exchange::take_back() {
 }
 
 Task<Next> Exchange::ask_again(bool found_no_application) {
+  ticket_->give_up();
+  if (!co_await await_release()) co_return co_await refuse({Refusal::key_held});
   ticket_.reset();
   ask(Clock::now() - asked_, found_no_application);
-  return obey_verdict();
+  co_return co_await obey_verdict();
 }
 
 // What has not arrived whole never must, so its connection is reset.
@@ -390,7 +392,7 @@ bool Exchange::on_head(const Head& head, bool ends_at_once) {
     leaves_trace_ = ledger::sends_elsewhere(status_);
     ticket_->leave_key_unused(status_);
   }
-  if (!ends_at_once) ticket_->report_received();
+  if (!ends_at_once || frees_key()) ticket_->report_received();
   return keyed_ || leaves_trace_;
 }
 
@@ -427,7 +429,13 @@ Task<Next> Exchange::refuse_after_wait(Trouble trouble) {
   return refuse(trouble);
 }
 
+// Its client may retry elsewhere the moment that it hears, and this gateway may be cut off by then.
 Task<Next> Exchange::refuse(Trouble trouble) {
+  if (ticket_ && trouble.refusal) {
+    ticket_->give_up();
+    if (!co_await await_release() && implies_unused_key(*trouble.refusal))
+      trouble.refusal = Refusal::key_held;
+  }
   ticket_.reset();
   if (!trouble.refusal) co_return trouble.ending;
   if (is_in_doubt_) trouble.refusal = Refusal::outcome_unknown;

@@ -74,6 +74,8 @@ class Exchange final : Relay::Policy {
   bool on_head(const Head& head, bool ends_at_once) override;
   [[nodiscard]] bool withholds(const Head& head) const override;
   void on_answer(const Answer* copy) override;
+  [[nodiscard]] bool frees_key() const override { return ticket_ && ticket_->leaves_key_unused(); }
+  Task<bool> await_release() override { return ticket_->await_release(fiber_); }
   /// For a refusal that came after the question.
   Task<Next> refuse_after_wait(Trouble trouble);
   Task<Next> refuse(Trouble trouble);

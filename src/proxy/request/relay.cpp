@@ -98,6 +98,7 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   keeps_copy_ = policy.on_head(parser.head(), parser.done() && !switches && !call_.is_delivering());
   ++context_.counters.answers(std::max(parser.head().status / 100, 2));
   if (policy.withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
+  if (policy.frees_key() && !co_await policy.await_release()) co_return Trouble{Refusal::key_held};
   head_ = take_head();
   if (field_masker_.is_spoiled()) {
     warn_of_withholding(service_);
@@ -129,11 +130,8 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   do flow = co_await advance(until);
   while (flow == Flow::goes_on && (step_ == BodyMasker::Step::went_on || is_held) && may_hold_more(began));
   if (flow == Flow::cut) co_return Trouble{Refusal::outcome_unknown};
-  if (flow == Flow::whole) {
-    co_await relay_whole();
-    co_return std::nullopt;
-  }
-  co_return co_await relay_in_parts();
+  if (flow == Flow::whole) co_return co_await relay_whole(policy);
+  co_return co_await relay_in_parts(policy);
 }
 
 Task<std::optional<Trouble>> Relay::read_final_head() {
@@ -233,7 +231,7 @@ void Relay::describe_changes(Head& head) const {
   if (has_changed()) head.set(kReplacedField, "true");
 }
 
-Task<> Relay::relay_whole() {
+Task<std::optional<Trouble>> Relay::relay_whole(Policy& policy) {
   Answer answer{std::move(head_), std::move(body_->output()), std::move(call_.answer().trailers())};
   describe_changes(answer.head);
   if (range_.cuts() && body_->is_decoded() == range_.must_decode())
@@ -246,11 +244,13 @@ Task<> Relay::relay_whole() {
   } else {
     reply_.while_blocked = nullptr;  // the policy is about to learn how much of the request went
     report(answer);
+    if (policy.frees_key() && !co_await policy.await_release()) co_return Trouble{Refusal::key_held};
     co_await reply_.send_whole(std::move(answer));
   }
+  co_return std::nullopt;
 }
 
-Task<std::optional<Trouble>> Relay::relay_in_parts() {
+Task<std::optional<Trouble>> Relay::relay_in_parts(Policy& policy) {
   Parser& parser = call_.answer();
   Answer copy{head_};
   describe_changes(copy.head);
@@ -277,6 +277,7 @@ Task<std::optional<Trouble>> Relay::relay_in_parts() {
     if (is_last && has_changed() && copy.head.find(kReplacedField) == nullptr)
       copy.trailers.push_back({std::string(kReplacedField), "true"});
     if ((is_last || !keeps_copy_) && !call_.is_delivering()) report(copy);
+    if (policy.frees_key() && !co_await policy.await_release()) break;
 
     // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
     const Duration patience = service_.pool.is_half_used() ? kPatienceWhenShort : kClientPatience;

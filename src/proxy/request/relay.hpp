@@ -37,6 +37,10 @@ class Relay {
     /// the client gets, if one was wanted and it fits the ledger. Not called for an answer that is cut.
     /// After an early acceptance this waits for the upload. See answers_whole_request().
     virtual void on_answer(const Answer* copy) = 0;
+    /// Whether what it has heard of the answer leaves the key unused. The client then gets no more of it
+    /// until await_release() has said that the key is free.
+    [[nodiscard]] virtual bool frees_key() const = 0;
+    virtual Task<bool> await_release() = 0;
 
    protected:
     ~Policy() = default;
@@ -81,8 +85,8 @@ class Relay {
   /// One step of the body through the masker, after a read if it needs one. `paused` once it is past `until`.
   Task<Flow> advance(Instant until);
   void describe_changes(Head& head) const;
-  Task<> relay_whole();
-  Task<std::optional<Trouble>> relay_in_parts();
+  Task<std::optional<Trouble>> relay_whole(Policy& policy);
+  Task<std::optional<Trouble>> relay_in_parts(Policy& policy);
   Task<std::optional<Trouble>> relay_websocket();
   /// Only the first call counts.
   void report(const Answer& answer);

@@ -68,7 +68,7 @@ struct Verdict {
 
 class Ticket;
 
-/// Tickets whose verdicts have come while their fibers slept.
+/// Tickets that have had news while their fibers slept.
 struct DecidedTickets {
   std::deque<Ticket*> queue;  ///< One that has gone since is null.
   std::function<void()> on_added = [] {};
@@ -78,6 +78,13 @@ struct DecidedTickets {
 /// and place in flight, and gives each up as what became of the request allows.
 class Ticket {
  public:
+  /// Whether this request's claims keep a retry from its key.
+  enum class Key : std::uint8_t {
+    free,
+    held,   ///< The voters have yet to confirm a release.
+    stuck,  ///< They have not done so in time.
+  };
+
   explicit Ticket(DecidedTickets& decided) : decided_(decided) {}
   Ticket(const Ticket&) = delete;
   Ticket& operator=(const Ticket&) = delete;
@@ -99,6 +106,15 @@ class Ticket {
     fiber_->wake();
   }
 
+  /// Lets go of all that its end would.
+  virtual void give_up() {}
+  /// After give_up(), or a report that has freed the key. False if the key may still be held.
+  Task<bool> await_release(Fiber& fiber) {
+    fiber_ = &fiber;
+    while (watch_key() == Key::held) co_await fiber.wait(Fiber::kNever);
+    co_return watch_key() == Key::free;
+  }
+
   /// Call before the first byte goes to the application.
   virtual void mark_sent(const Endpoint& application) = 0;
   /// The end of a long body has been sent.
@@ -108,6 +124,7 @@ class Ticket {
   virtual void report_silence(const std::optional<Endpoint>& own_end) = 0;
   /// The next report, or the ticket's end, also frees the key. `status` is the answer's, or 0 without one.
   virtual void leave_key_unused(int status) = 0;
+  [[nodiscard]] virtual bool leaves_key_unused() const { return false; }
   /// The application's host has had all of the request since then, and the service counts that as read.
   virtual void report_delivered(Instant arrived) = 0;
   /// The application has sent an interim answer, with all of the request at hand.
@@ -127,9 +144,15 @@ class Ticket {
  protected:
   /// Must lead to one call of decide(), now or later.
   virtual void consider(Query query) = 0;
+  /// `held` must lead to a call of stir() within a few seconds.
+  virtual Key watch_key() { return Key::free; }
   void decide(Verdict verdict) {
     verdict_ = std::move(verdict);
-    if (fiber_ == nullptr) return;
+    stir();
+  }
+  /// Wakes the fiber soon.
+  void stir() {
+    if (fiber_ == nullptr || queued_ != nullptr) return;
     queued_ = &decided_.queue.emplace_back(this);
     decided_.on_added();
   }

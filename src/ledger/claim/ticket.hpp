@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "ledger/claim/holds.hpp"
+#include "ledger/membership/layout.hpp"
+
+namespace seawall::ledger {
+
+/// An attempt, and who knows of it.
+struct Ticket {
+  using Voters = absl::InlinedVector<NodeId, 4>;
+
+  Attempt attempt;
+  std::shared_ptr<Holds> holds;  ///< Its request's, if that waits for releases.
+  Voters asked;
+  Voters holders;                  ///< A voter for each ask, unless it has turned that down.
+  std::vector<Attempt> redirects;  ///< Copies of those that it followed, to be stored with its outcome.
+
+  [[nodiscard]] bool is_withdrawn() const { return holds && holds->is_withdrawn; }
+};
+
+}  // namespace seawall::ledger
