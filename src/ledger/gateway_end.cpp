@@ -196,13 +196,6 @@ void GatewayEnd::look_up_latest(const std::set<Key>& keys, std::function<void(co
   });
 }
 
-void GatewayEnd::resolve(const Attempts& attempts, State state, std::string_view answer) {
-  for (const Attempt& attempt : attempts) {
-    const bool is_meant = state == State::released || &attempt == leading_attempt(attempts);
-    if (is_meant && attempt.holds_key() && attempt.state < state) claimant_->settle({attempt}, state, answer);
-  }
-}
-
 void GatewayEnd::survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result) {
   Survey survey;
   if (after) survey.set_after(std::string(as_text(*after)));

@@ -21,8 +21,6 @@ class GatewayEnd {
   void look_up_all(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
   /// Gives for each key the finding of the last request that followed its redirects, or else its own.
   void look_up_latest(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
-  /// Gives a key's open attempts the outcome that an operator has found.
-  void resolve(const Attempts& attempts, State state, std::string_view answer = {});
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
 
   /// A key that it has made from text is in the ledger, which proves its secret.

@@ -126,10 +126,18 @@ void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
   start({{.key = key, .request = Request::look}}, {}, std::move(on_finding), now, Answers::of_any_voter);
 }
 
+void Owner::read_back(const Attempt& attempt, std::function<void(bool)> on_read, Instant now) {
+  look_up(
+      attempt.key, [on_read = std::move(on_read)](const Finding& found) { on_read(found.is_stored); }, now);
+  Attempt& sought = pending_.find(pending_.newest())->sought.emplace(attempt);
+  if (sought.state == State::answered) sought.state = State::answered_elsewhere;  // as votes may show it
+}
+
 void Owner::start(Ticket ticket, std::string note, OnFinding on_finding, Instant now, Answers answers) {
   Poll& poll = pending_.add();
   poll.ticket = std::move(ticket);
   poll.finding = {};
+  poll.sought.reset();
   poll.ticket.attempt.owner_run = run_;
   poll.ticket.attempt.number = pending_.newest();
   poll.note = std::move(note);
@@ -219,6 +227,7 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
     Poll* poll = pending_.find(vote->number);
     if (poll != nullptr && poll->ticket.attempt.stamp != vote->term) poll = nullptr;
     bool has_outcome = false;
+    bool has_sought = false;
     std::uint32_t offered = 0;
     std::pair<std::uint64_t, std::uint64_t> backs;
     for (std::uint32_t i = 0; i < vote->rivals; ++i) {
@@ -227,7 +236,10 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
       has_outcome |= rival->attempt.holds_key() && !rival->attempt.is_open();
       if (rival->attempt.holds_key()) backs = std::max(backs, rank_of(rival->attempt));
       offered = std::max(offered, offered_bytes(*rival));
-      if (poll != nullptr) learn(poll->finding, *rival);
+      if (poll == nullptr) continue;
+      has_sought |= poll->sought && rival->attempt.is_same(*poll->sought) &&
+                    rival->attempt.state >= poll->sought->state;
+      learn(poll->finding, *rival);
     }
     if (poll == nullptr) continue;
     auto* ballot =
@@ -238,6 +250,7 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
     *ballot = {.voter = {{from, head->voter_run}, vote->complete},
                .vote = vote->kind,
                .shows_open = vote->kind == Vote::Kind::no && !has_outcome,
+               .has_sought = has_sought,
                .offered_bytes = offered,
                .cast = now,
                .backs = backs};
@@ -274,6 +287,7 @@ bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
 
 void Owner::review(std::uint64_t number, Instant now) {
   Poll& poll = *pending_.find(number);
+  if (poll.sought) return review_read_back(poll, now);
   const History& history = layout_.history(poll.range());
   const Attempt* rival = leading_attempt(poll.finding.rivals);
   const bool late = now - poll.began >= kClaimWindow || poll.ticket.is_withdrawn();
@@ -296,6 +310,17 @@ void Owner::review(std::uint64_t number, Instant now) {
   fetches_.end(number);
   probing_.erase(number);
   pending_.remove(number, [&](Poll& ended) { finish(ended, won); });
+}
+
+void Owner::review_read_back(Poll& poll, Instant now) {
+  Witnesses holders;
+  for (const Ballot& ballot : poll.ballots) {
+    if (ballot.has_sought) holders.push_back(ballot.voter);
+  }
+  poll.finding.is_stored = layout_.history(poll.range()).is_quorum(holders);
+  const bool has_hope = now - poll.began < kClaimWindow && (awaits_votes(poll) || !is_tired(poll, now));
+  if (poll.finding.is_stored || !has_hope)
+    pending_.remove(poll.ticket.attempt.number, [&](Poll& ended) { finish(ended, false); });
 }
 
 void Owner::finish(Poll& poll, bool won) {

@@ -36,6 +36,7 @@ constexpr Duration kClaimWindow = 6s;
 struct Finding {
   std::optional<Ticket> won;
   bool majority_heard = false;  ///< Those who voted know of every claim that has won.
+  bool is_stored = false;       ///< Only for read_back().
   Attempts rivals;              ///< The other attempts, from all voters that answered.
   std::string answer;           ///< Of the leading one.
 };
@@ -70,6 +71,9 @@ class Owner {
   void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
              Answers answers = Answers::of_any_voter, std::shared_ptr<Holds> holds = {});
   void look_up(const Key& key, OnFinding on_finding, Instant now);
+  /// Asks whether a quorum has the attempt in that state, or a later one. A full voter confirms updates that
+  /// it drops, so only this shows that one is stored.
+  void read_back(const Attempt& attempt, std::function<void(bool is_stored)> on_read, Instant now);
   /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
 
@@ -98,7 +102,8 @@ class Owner {
     Witness voter;
     bool awaited = false;
     Vote::Kind vote = Vote::Kind::abstain;
-    bool shows_open = false;          ///< As far as it knows, the key has no outcome yet.
+    bool shows_open = false;  ///< As far as it knows, the key has no outcome yet.
+    bool has_sought = false;
     std::uint32_t offered_bytes = 0;  ///< The size of an answer that it has, and did not send.
     Instant cast;
     std::pair<std::uint64_t, std::uint64_t> backs;  ///< The run and number of the rival that holds its vote.
@@ -112,7 +117,8 @@ class Owner {
     Finding finding;
     OnFinding on_finding;
     Answers answers{};
-    bool is_probing = false;  ///< It is not sent until one of its voters has been heard.
+    std::optional<Attempt> sought;  ///< By read_back().
+    bool is_probing = false;        ///< It is not sent until one of its voters has been heard.
 
     [[nodiscard]] Range range() const { return range_of(ticket.attempt.key); }
     [[nodiscard]] bool only_looks() const { return ticket.attempt.request == Request::look; }
@@ -142,6 +148,7 @@ class Owner {
   [[nodiscard]] bool is_tired(const Poll& poll, Instant now) const;
   [[nodiscard]] bool should_wait(const Poll& poll, bool heard, Instant now) const;
   void review(std::uint64_t number, Instant now);
+  void review_read_back(Poll& poll, Instant now);
   void finish(Poll& poll, bool won);
   void repair(const Poll& poll);
   void start_queued(Instant now);

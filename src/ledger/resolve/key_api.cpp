@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/resolve/named_views.hpp"
+#include "ledger/resolve/resolver.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -29,8 +30,8 @@ bool all_show(const Views& views, const Resolution& resolution) {
   return std::ranges::all_of(views, [&](const KeyView& view) { return view.shows(resolution); });
 }
 
-/// In all scopes or in none. Returns the refusal, if any.
-std::optional<Response> resolve(const Views& views, const Resolution& resolution) {
+/// A key is resolved in all scopes or in none.
+std::optional<Response> objection(const Views& views, const Resolution& resolution) {
   if (views.empty())
     return Response::error(
         409, "no request holds this key, so nothing was changed; `seawall trace ID` shows a request's key");
@@ -39,10 +40,15 @@ std::optional<Response> resolve(const Views& views, const Resolution& resolution
   for (const KeyView& view : views) {
     if (auto refusal = view.shows(resolution) ? std::nullopt : view.objection(resolution)) return refusal;
   }
-  for (const KeyView& view : views) {
-    if (!view.shows(resolution)) view.apply(resolution);
-  }
   return std::nullopt;
+}
+
+std::vector<KeyChange> changes_for(const Views& views, const Resolution& resolution) {
+  std::vector<KeyChange> changes;
+  for (const KeyView& view : views) {
+    if (!view.shows(resolution)) changes.push_back({view.attempts(), resolution});
+  }
+  return changes;
 }
 
 }  // namespace
@@ -84,17 +90,20 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
     const Resolution resolution = read_resolution(fields, encode);
     spdlog::info("{} resolves the key {} as {}", request.user, http::to_text(*bytes_in(fields, "key")),
                  fields.at("outcome").dump());
-    look_up(named,
-            [look_up, named, resolution, meant = fields.value("attempts", ""), respond](const Views& before) {
-              if (before.empty() && !named.doubt.empty()) return respond(Response::error(400, named.doubt));
-              if (!meant.empty() && meant != attempts_in(before))
-                return respond(Response::error(409, kChanged));
-              if (const std::string why = why_may_be_anothers(named, before); !why.empty())
-                return respond(Response::error(409, why));
-              if (const auto refusal = resolve(before, resolution)) return respond(*refusal);
-              // A voter answers this only when it has stored the updates sent before.
-              look_up(named, [respond](const Views& after) { respond(describe(after)); });
-            });
+    look_up(named, [&gateway, look_up, named, resolution, meant = fields.value("attempts", ""),
+                    respond](const Views& before) {
+      if (before.empty() && !named.doubt.empty()) return respond(Response::error(400, named.doubt));
+      if (!meant.empty() && meant != attempts_in(before)) return respond(Response::error(409, kChanged));
+      if (const std::string why = why_may_be_anothers(named, before); !why.empty())
+        return respond(Response::error(409, why));
+      if (const auto refusal = objection(before, resolution)) return respond(*refusal);
+      change_keys(gateway, changes_for(before, resolution), [=](const ChangeFailures& failures) {
+        if (failures.empty())
+          return look_up(named, [respond](const Views& after) { respond(describe(after)); });
+        const auto [status, reason] = failures.begin()->second;
+        respond(Response::error(status, reason));
+      });
+    });
   };
   node.api().add("GET", "/v1/ledger/key", std::move(on_show));
   node.api().add("POST", "/v1/ledger/resolve", std::move(on_resolve));

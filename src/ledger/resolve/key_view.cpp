@@ -83,20 +83,4 @@ std::optional<Response> KeyView::objection(const Resolution& resolution) const {
   return danger.empty() ? std::nullopt : std::optional(conflict(danger));
 }
 
-// An attempt's answer cannot change, so another attempt takes its place: first, or the key would be free
-// between.
-void KeyView::apply(const Resolution& resolution) const {
-  if (resolution.state == State::released) {
-    for (const Attempt& attempt : finding_.rivals) {
-      const bool is_meant = &attempt == leading_ || (attempt.state == State::done &&
-                                                     (leading_->is_supplied() || attempt.is_supplied()));
-      if (is_meant && !attempt.is_open()) gateway_.claimant().settle({attempt}, State::freed);
-    }
-    return gateway_.resolve(finding_.rivals, State::released);
-  }
-  if (resolution.state == State::answered || has_answer())
-    gateway_.claimant().settle({successor_of(finding_.rivals)}, resolution.state, resolution.answer);
-  gateway_.claimant().settle({*leading_}, has_answer() ? State::freed : State::done);
-}
-
 }  // namespace seawall::ledger

@@ -34,7 +34,6 @@ class KeyView {
   [[nodiscard]] bool shows(const Resolution& resolution) const;
   /// Why this resolution must not be applied, if so.
   [[nodiscard]] std::optional<http::Response> objection(const Resolution& resolution) const;
-  void apply(const Resolution& resolution) const;
 
  private:
   [[nodiscard]] bool is_answered() const { return leading_ != nullptr && leading_->state >= State::done; }

@@ -4,8 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/resolve/key_search.hpp"
-#include "ledger/resolve/key_view.hpp"
 #include "ledger/resolve/lost_id.hpp"
+#include "ledger/resolve/resolver.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -174,7 +174,7 @@ void resolve_all(GatewayEnd& gateway, const EncodeAnswer& encode_answer, const h
   for (const auto& [key, order] : *orders) keys.insert(key);
   gateway.look_up_all(keys, [&gateway, orders, respond](const Findings& before) {
     Json refused = Json::array();
-    std::set<Key> resolved;
+    std::vector<KeyChange> changes;
     size_t unchanged = 0;
     for (const auto& [key, finding] : before) {
       const Order& order = orders->at(key);
@@ -184,21 +184,17 @@ void resolve_all(GatewayEnd& gateway, const EncodeAnswer& encode_answer, const h
       } else if (const std::string reason = objection(gateway, order, finding, view); !reason.empty()) {
         refused.push_back({{"id", order.id.to_string()}, {"error", reason}});
       } else {
-        view.apply(order.resolution);
-        resolved.insert(key);
+        changes.push_back({finding.rivals, order.resolution});
       }
     }
-    // A voter answers this only when it has stored the updates sent before.
-    gateway.look_up_all(resolved, [orders, refused, unchanged, respond](const Findings& after) mutable {
-      for (const auto& [key, finding] : after) {
-        const Attempt* leading = leading_attempt(finding.rivals);
-        if (!finding.majority_heard && (leading == nullptr || leading->is_open()))
-          refused.push_back({{"id", orders->at(key).id.to_string()}, {"error", kNoMajority}});
-      }
-      respond(Response::json({{"resolved", orders->size() - refused.size() - unchanged},
-                              {"unchanged", unchanged},
-                              {"refused", refused}}));
-    });
+    change_keys(gateway, changes,
+                [orders, refused, unchanged, respond](const ChangeFailures& failures) mutable {
+                  for (const auto& [key, failure] : failures)
+                    refused.push_back({{"id", orders->at(key).id.to_string()}, {"error", failure.reason}});
+                  respond(Response::json({{"resolved", orders->size() - refused.size() - unchanged},
+                                          {"unchanged", unchanged},
+                                          {"refused", refused}}));
+                });
   });
 }
 

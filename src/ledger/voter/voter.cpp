@@ -268,8 +268,8 @@ void Voter::answer_batch(NodeId from, std::string_view batch, Letters& outputs) 
       cast_vote(*item, outputs.back().bytes);
       continue;
     }
-    // The reserve is for finishing its own claims. The releases of those that it refuses would use it up.
-    if (full_ && !run_->book.state_of(attempt)) continue;
+    // The reserve is for its own claims and their successors. Those that it refuses would use it up.
+    if (full_ && !attempt.is_supplied() && !run_->book.state_of(attempt)) continue;
     attempt.time_s = 0;
     attempt.stamp = layout_.open_term(range_of(attempt.key)).number;
     run_->book.apply(attempt, item->blob, Via::owner);

@@ -1,0 +1,94 @@
+#include "ledger/resolve/resolver.hpp"
+
+namespace seawall::ledger {
+namespace {
+
+constexpr ChangeFailure kNotStored{
+    503, "too few voters have stored the change; see `seawall ledger status` and `seawall ledger show`"};
+constexpr ChangeFailure kNotAsAsked{
+    409,
+    "the key has not ended as asked, since something else has changed it or the voters lack room for the "
+    "answer; see `seawall ledger show`"};
+
+// An attempt's answer cannot change, so another attempt takes its place: first, or the key would be free
+// between.
+std::deque<Attempt> steps_of(const KeyChange& change) {
+  const Attempt& leading = *leading_attempt(change.attempts);
+  const State wanted = change.resolution.state;
+  std::deque<Attempt> steps;
+  const auto add = [&](const Attempt& attempt, State state) { steps.emplace_back(attempt).state = state; };
+  if (wanted == State::answered || (wanted == State::done && !leading.is_open()))
+    add(successor_of(change.attempts), wanted);
+  for (const Attempt& attempt : change.attempts) {
+    if (&attempt == &leading || !attempt.holds_key()) continue;
+    if (wanted != State::released) {
+      if (attempt.is_supplied() && attempt.state > State::done) add(attempt, State::freed);
+    } else if (attempt.is_open()) {
+      add(attempt, State::released);
+    } else if (attempt.state == State::done && (leading.is_supplied() || attempt.is_supplied())) {
+      add(attempt, State::freed);
+    }
+  }
+  add(leading, leading.is_open() ? std::min(wanted, State::done) : State::freed);
+  return steps;
+}
+
+class Resolver : public std::enable_shared_from_this<Resolver> {
+ public:
+  using OnDone = std::function<void(const Key&, std::optional<ChangeFailure>)>;
+
+  Resolver(GatewayEnd& gateway, KeyChange change, OnDone on_done)
+      : gateway_(gateway), change_(std::move(change)), on_done_(std::move(on_done)) {}
+
+  void take_step() {
+    Claimant& claimant = gateway_.claimant();
+    if (steps_.empty()) return claimant.look_up(key_, std::bind_front(&Resolver::check, shared_from_this()));
+    claimant.settle({steps_.front()}, steps_.front().state, change_.resolution.answer);
+    const auto on_read = [self = shared_from_this()](bool is_stored) {
+      self->steps_.pop_front();
+      is_stored ? self->take_step() : self->on_done_(self->key_, kNotStored);
+    };
+    claimant.owner().read_back(steps_.front(), on_read, Clock::now());
+    claimant.flush_soon();
+  }
+
+ private:
+  void check(const Finding& finding) const {
+    if (KeyView(gateway_, {}, key_, finding).shows(change_.resolution) || is_taken_by_retry(finding))
+      return on_done_(key_, std::nullopt);
+    const bool is_known = finding.majority_heard || leading_attempt(finding.rivals) != nullptr;
+    on_done_(key_, is_known ? kNotAsAsked : ChangeFailure{503, kNoMajority});
+  }
+
+  [[nodiscard]] bool is_taken_by_retry(const Finding& finding) const {
+    const Attempt* leading = leading_attempt(finding.rivals);
+    return change_.resolution.state == State::released && leading != nullptr && !leading->is_supplied() &&
+           std::ranges::none_of(change_.attempts, [&](const Attempt& old) { return old.is_same(*leading); });
+  }
+
+  GatewayEnd& gateway_;
+  KeyChange change_;
+  OnDone on_done_;
+  Key key_ = change_.attempts.front().key;
+  std::deque<Attempt> steps_ = steps_of(change_);
+};
+
+}  // namespace
+
+void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
+                 std::function<void(const ChangeFailures&)> on_done) {
+  if (changes.empty()) return on_done({});
+  struct Progress {
+    size_t left;
+    std::function<void(const ChangeFailures&)> on_done;
+    ChangeFailures failures;
+  };
+  const auto gather = [progress = std::make_shared<Progress>(changes.size(), std::move(on_done))](
+                          const Key& key, std::optional<ChangeFailure> failure) {
+    if (failure) progress->failures[key] = *failure;
+    if (--progress->left == 0) progress->on_done(progress->failures);
+  };
+  for (const KeyChange& change : changes) std::make_shared<Resolver>(gateway, change, gather)->take_step();
+}
+
+}  // namespace seawall::ledger

@@ -1,0 +1,23 @@
+// Writes what an operator has found out, and believes each step only when a quorum has shown it back.
+#pragma once
+
+#include "ledger/resolve/key_view.hpp"
+
+namespace seawall::ledger {
+
+struct KeyChange {
+  Attempts attempts;  ///< Of one key, which one of them holds.
+  Resolution resolution;
+};
+
+struct ChangeFailure {
+  int status = 0;
+  std::string_view reason;
+};
+using ChangeFailures = std::map<Key, ChangeFailure>;
+
+/// Calls back once, with the keys that are not known to have ended as asked.
+void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
+                 std::function<void(const ChangeFailures&)> on_done);
+
+}  // namespace seawall::ledger
