@@ -71,9 +71,13 @@ void ControllerEnd::receive(const mesh::Peer& from, const Envelope& envelope) {
 }
 
 void ControllerEnd::note_ledgers(const Reaches& kept) {
-  for (const Reach& reach : kept.reaches()) {
+  const auto note = [this](const Reach& reach) {
     if (reach.ledger() != 0 && reach.end() > 0 && reach.unix_s() > ledgers_[reach.ledger()].unix_s())
       ledgers_[reach.ledger()] = reach;
+  };
+  for (const Reach& reach : kept.reaches()) {
+    note(reach);
+    std::ranges::for_each(reach.other_logs(), note);
   }
 }
 

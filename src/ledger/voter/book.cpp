@@ -330,6 +330,20 @@ Reach Book::reach() const {
   return reach;
 }
 
+Reach Book::own_part_of(Reach kept) const {
+  const auto is_own = [this](const Reach& reach) {
+    return reach.first_run() == head_.first_run() ||
+           std::ranges::find_first_of(reach.runs(), head_.run_starts(), {}, {}, &Mark::run) !=
+               reach.runs().end();
+  };
+  const auto others = std::exchange(*kept.mutable_other_logs(), {});
+  if (kept.first_run() == 0 || is_own(kept)) return kept;
+  const auto found = std::ranges::find_if(others, is_own);
+  Reach own = found != others.end() ? *found : Reach();
+  own.mutable_sites()->MergeFrom(kept.sites());
+  return own;
+}
+
 // The two logs are one up to the end of the last run that both have. With none, the other has dropped
 // all of this one's runs, or this has dropped the other's, or is another disk.
 bool Book::falls_short_of(const Reach& reach) const {

@@ -97,6 +97,9 @@ class Book {
   [[nodiscard]] Mark end() const;
   /// How far the log had got at the last commit.
   [[nodiscard]] Reach reach() const;
+  /// What a keeper knows of this log, out of all that it has kept for this voter. It has no runs if the
+  /// keeper knows only other disks.
+  [[nodiscard]] Reach own_part_of(Reach kept) const;
   /// Whether this is an old copy of a log that had got so far.
   [[nodiscard]] bool falls_short_of(const Reach& reach) const;
   /// The first record that may have been written after the mark was made, and is stamped `floor` or later.

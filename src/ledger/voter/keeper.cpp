@@ -11,6 +11,8 @@ namespace {
 using config::Role;
 
 constexpr Duration kSavePeriod = 1s;
+/// A disk from before these counts as one that no keeper remembers.
+constexpr int kMaxOtherLogs = 8;
 
 }  // namespace
 
@@ -40,7 +42,9 @@ void Keeper::receive(config::NodeId voter, std::string_view body) {
   reach->set_voter(voter.value);
   reach->set_unix_s(std::time(nullptr));
   if (reach->wants_receipt()) owed_[voter] = reach->serial();
-  const bool is_first = reaches_.insert_or_assign(voter.value, std::move(*reach)).second;
+  const auto [kept, is_first] = reaches_.try_emplace(voter.value);
+  if (!is_first) keep_other_logs(*reach, std::move(kept->second));
+  kept->second = std::move(*reach);
   has_news_ = true;
   if (is_first || !owed_.empty()) save();
 }
@@ -90,6 +94,15 @@ SiteKeeper::SiteKeeper(node::Node& site) : keeper_(site) {
     if (peer.role != Role::site)
       site.mesh().send_message(peer.id, mesh::Topic::ledger, as_bytes(keeper_.message()));
   });
+}
+
+void keep_other_logs(Reach& reach, Reach kept) {
+  const auto older = std::exchange(*kept.mutable_other_logs(), {});
+  if (kept.first_run() != reach.first_run()) *reach.add_other_logs() = std::move(kept);
+  for (const Reach& other : older) {
+    if (other.first_run() != reach.first_run() && reach.other_logs_size() < kMaxOtherLogs)
+      *reach.add_other_logs() = other;
+  }
 }
 
 bool is_recent(const Reach& reach, Duration retention) {

@@ -49,6 +49,9 @@ class SiteKeeper {
   Keeper keeper_;
 };
 
+/// Adds what was kept of the voter's other disks, since an old copy of any of them may yet come back.
+void keep_other_logs(Reach& reach, Reach kept);
+
 /// Whether a key that was stored by then may still be within its retention.
 bool is_recent(const Reach& reach, Duration retention);
 

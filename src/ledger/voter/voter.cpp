@@ -102,6 +102,7 @@ void Voter::take_reaches(std::span<const LetterView> inputs) {
 
 // The next run has no past, so the controller sees a disk that has lost its votes.
 void Voter::check_reaches() {
+  for (auto& [keeper, reach] : unchecked_) reach = run_->book.own_part_of(std::move(reach));
   const auto is_beyond = [&](const auto& kept) { return run_->book.falls_short_of(kept.second); };
   if (const auto beyond = std::ranges::find_if(unchecked_, is_beyond); beyond != unchecked_.end()) {
     run_->book.finish_commit();
