@@ -24,7 +24,8 @@ std::uint64_t in_ms(Duration span) {
 
 }  // namespace
 
-Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier)
+Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier,
+           Duration unix_time)
     : store_(store), run_(run), retention_(retention) {
   head_.set_format(kFormat);
   if (const auto stored = store.open(); stored && !head_.ParseFromString(*stored))
@@ -33,8 +34,10 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
     throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
                     kFormat);
   if (store.has_lost_keys()) disown_past();
-  running_since_ = now - std::chrono::milliseconds(head_.running_ms());
-  set_time(now);
+  running_ = std::chrono::milliseconds(head_.running_ms());
+  running_since_ = now - running_;
+  unix_time_ = std::chrono::milliseconds(head_.unix_ms());
+  set_time(now, unix_time);
   newest_s_ = now_s_ + kIdleHeadPeriod / 1s;  // the head's time may be behind the records'
   durable_end_ = committed_end_ = end_at_head_ = store.end();
 
@@ -52,7 +55,14 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   find_open_keys();
 }
 
-void Book::set_time(Instant now) {
+// A gap makes the head due, so it is stored with the first record that follows it.
+void Book::set_time(Instant now, Duration unix_time) {
+  const Duration unseen = unix_time - unix_time_ - (now - running_since_ - running_);
+  if (std::exchange(unix_time_, unix_time) != 0s && unseen > kIdleHeadPeriod) {
+    const auto gap_s = static_cast<std::int32_t>(std::min<Duration>(unseen, retention_ + 1min) / 1s);
+    running_since_ -= gap_s * 1s;
+    gaps_.add((now - running_since_) / 1s, gap_s);
+  }
   running_ = now - running_since_;
   now_s_ = running_ / 1s;
   loaded_key_.reset();  // some of its attempts may have expired
@@ -66,10 +76,26 @@ Attempts& Book::load(const Key& key) {
   for (const storage::Record& record : is_readable_ ? group : storage::Group()) {
     if (record.blob == storage::kFiller) continue;
     const auto attempt = std::bit_cast<Attempt>(record);
-    if (!has_expired(std::int64_t{now_s_} - attempt.time_s)) loaded_.push_back(attempt);
+    if (!has_expired(age_since(attempt.time_s))) loaded_.push_back(attempt);
   }
+  if (loaded_.size() > 1) drop_earlier_uses();
   loaded_key_ = key;
   return loaded_;
+}
+
+bool Book::reuses_key(const Attempt& later, const Attempt& outcome) const {
+  return later.holds_key() && !later.is_supplied() && outcome.holds_key() && !outcome.is_open() &&
+         later.time_s - outcome.time_s >= retention_ / 1s;
+}
+
+// An attempt that was sent had won, so a quorum had forgotten the key. A bare claim proves nothing.
+void Book::drop_earlier_uses() {
+  for (const Attempt& later : Attempts(loaded_)) {
+    if (later.state == State::claimed) continue;
+    const auto dropped =
+        std::ranges::remove_if(loaded_, [&](const Attempt& old) { return reuses_key(later, old); });
+    loaded_.erase(dropped.begin(), dropped.end());
+  }
 }
 
 const Attempts& Book::attempts(const Key& key) {
@@ -115,6 +141,7 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   }
   newest_s_ = std::max(newest_s_, changed->time_s);
   note_stamp(changed->stamp, store_.end());
+  if (attempts.size() > 1) drop_earlier_uses();
   store_loaded();
 }
 
@@ -191,7 +218,7 @@ bool Book::needs_rewriting(const Open& open, TermNumber stamp) const {
 void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
   std::vector<std::pair<Position, Key>> due;
   for (const auto& [key, open] : open_) {
-    if (has_expired(std::int64_t{now_s_} - open.time_s) || needs_rewriting(open, stamps[range_of(key)]))
+    if (has_expired(age_since(open.time_s)) || needs_rewriting(open, stamps[range_of(key)]))
       due.emplace_back(open.position, key);
   }
   std::ranges::sort(due);
@@ -213,10 +240,14 @@ void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
 
 void Book::expire() {
   const std::uint64_t now_ms = head_.running_ms();
+  const auto age_ms = [&](const Head::Age& step) {
+    return static_cast<std::int64_t>(now_ms - step.running_ms()) -
+           1000 * gaps_.doubt_since(step.running_ms() / 1000);
+  };
+  gaps_.forget(2 * retention_ / 1s, now_s_);
   const auto expired_end = [&](auto& ages, Duration retention) {
     std::uint64_t end = 0;
-    for (; !ages.empty() && now_ms - ages[0].running_ms() > in_ms(retention); ages.erase(ages.begin()))
-      end = ages[0].end();
+    for (; !ages.empty() && age_ms(ages[0]) > retention / 1ms; ages.erase(ages.begin())) end = ages[0].end();
     return end;
   };
   const auto is_step_due = [&](const auto& ages, Duration retention) {
@@ -260,8 +291,12 @@ void Book::note_failed_import() {
   head_changed_ = true;
 }
 
-void Book::age_open_keys(TermNumber term, Duration age) {
-  const auto latest_s = static_cast<std::int32_t>(now_s_ - std::min(age, 2 * retention_) / 1s);
+// Open attempts are at least so old whatever the wall clock says, or they would outlive their outcomes.
+void Book::note_absence(TermNumber term, Duration span) {
+  gaps_.confirm(span / 1s, now_s_);
+  head_changed_ = true;
+  loaded_key_.reset();
+  const auto latest_s = static_cast<std::int32_t>(now_s_ - std::min(span, 2 * retention_) / 1s);
   std::vector<Key> keys;
   for (const auto& [key, open] : open_) {
     if (open.stamp < term && open.time_s > latest_s) keys.push_back(key);
@@ -296,6 +331,7 @@ bool Book::prepare_commit() {
   if (head_is_due()) {
     records_per_s_ = 1000.0 * (store_.end() - end_at_head_) / (in_ms(running_) - head_.running_ms());
     head_.set_running_ms(in_ms(running_));
+    head_.set_unix_ms(in_ms(unix_time_));
     expire();
     end_at_head_ = store_.end();
     head_changed_ = true;
@@ -423,7 +459,7 @@ bool Book::has_unreadable(TermNumber floor) const {
 
 // The age is rounded down, so that no number of copies makes a key expire early.
 std::optional<Attempt> Book::for_sending(Attempt stored) const {
-  const std::int64_t age_s = std::int64_t{now_s_} - stored.time_s;
+  const std::int64_t age_s = age_since(stored.time_s);
   if (has_expired(age_s)) return std::nullopt;
   stored.time_s = std::max<std::int64_t>(age_s - 1, 0);
   return stored;

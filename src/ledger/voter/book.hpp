@@ -1,7 +1,7 @@
 // One voter's copy of the ledger: attempts by key, in a log that other voters read.
 //
-// Age is counted in this voter's running time, so neither a jump of the wall clock nor a long outage makes it
-// forget early. A copy brings its age with it.
+// Age is counted in the time that this voter or the ledger has run (gaps.hpp), so neither a jump of the wall
+// clock nor a long outage makes it forget early. A copy brings its age with it.
 //
 // The store cannot list keys, so those with an open attempt are also kept in memory. One that stays open is
 // written again as the log grows, and opening finds them all near its end.
@@ -16,6 +16,7 @@
 #include "ledger/ledger.pb.h"
 #include "ledger/storage/paged_vector.hpp"
 #include "ledger/storage/store.hpp"
+#include "ledger/voter/gaps.hpp"
 
 namespace seawall::ledger {
 
@@ -48,10 +49,15 @@ class Book {
                                        storage::PageAllocator<std::pair<const Key, Open>>>;
 
   /// It goes on with the run of `earlier` instead, if that wrote the log last and the log has got so far.
-  Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier = {});
+  Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier = {},
+       Duration unix_time = {});
+  Book(const Book&) = delete;
+  Book& operator=(const Book&) = delete;
 
   /// Call it before each round of work.
-  void set_time(Instant now);
+  void set_time(Instant now, Duration unix_time = {});
+  /// It has a seat, and hears the other voters.
+  void note_service() { head_.set_served_s(now_s_); }
   void set_retention(Duration retention) { retention_ = retention; }
   /// Answers may go sooner than their keys.
   void set_answer_retention(Duration retention) { answer_retention_ = retention; }
@@ -84,8 +90,8 @@ class Book {
   /// The store of the first release was damaged, so some of its keys are not here.
   void note_failed_import();
   [[nodiscard]] bool import_failed() const { return head_.import_failed(); }
-  /// Takes the open attempts that are stamped below `term` to be at least so old.
-  void age_open_keys(TermNumber term, Duration age);
+  /// The ledger has run for so long since it lost its seat in `term`.
+  void note_absence(TermNumber term, Duration span);
   /// Makes every change durable, with one sync.
   void commit();
   /// The same in two halves, between which the next changes may be applied.
@@ -118,16 +124,25 @@ class Book {
   /// A stored attempt in the form of a message. Nothing if it has expired.
   [[nodiscard]] std::optional<Attempt> for_sending(Attempt stored) const;
 
+  /// Whether it has expired by the wall clock, and so perhaps at the other voters.
+  [[nodiscard]] bool is_overdue(const Attempt& stored) const { return has_expired(now_s_ - stored.time_s); }
+  /// Whether `later` holds the key, and came so long after that outcome that it may be a new use of the key.
+  [[nodiscard]] bool reuses_key(const Attempt& later, const Attempt& outcome) const;
+
   [[nodiscard]] const OpenKeys& open_keys() const { return open_; }
   /// False only if all have expired. That is known at most a retention after it was opened or took the last.
   [[nodiscard]] bool holds_keys() const {
-    return store_.begin() < store_.end() && !has_expired(now_s_ - newest_s_);
+    return store_.begin() < store_.end() && !has_expired(age_since(newest_s_));
   }
   [[nodiscard]] double records_per_s() const { return records_per_s_; }
 
  private:
   Attempts& load(const Key& key);
   [[nodiscard]] bool has_expired(std::int64_t age_s) const { return age_s > retention_ / 1s + 1; }
+  [[nodiscard]] std::int64_t age_since(std::int64_t time_s) const {
+    return now_s_ - time_s - gaps_.doubt_since(time_s);
+  }
+  void drop_earlier_uses();
   void store_loaded();
   void note_if_open(const Key& key, Position position);
   [[nodiscard]] bool needs_rewriting(const Open& open, TermNumber stamp) const;
@@ -142,9 +157,11 @@ class Book {
   Duration retention_;
   Duration answer_retention_ = Duration::max();
   Head head_;
+  Gaps gaps_{head_};
   bool head_changed_ = true;
   Instant running_since_;  ///< When it would have started, had it never stopped.
   Duration running_{};
+  Duration unix_time_{};  ///< By then, or 0 if it is not known.
   std::int32_t now_s_ = 0;
   std::int32_t newest_s_ = 0;  ///< No attempt has changed since.
 

@@ -73,7 +73,7 @@ size_t LogServer::fill(Feed& feed, Position until, Page& page) {
       if (!*record) continue;
       const Attempt& attempt = **record;
       const std::optional<TermNumber>& floor = feed.floors[range_of(attempt.key)];
-      if (floor && attempt.stamp >= *floor) add(attempt, feed.pull.answers(), out);
+      if (floor && attempt.stamp >= *floor) add(record - records_.begin(), feed.pull.answers(), out);
     }
   }
   feed.at = book_.end();
@@ -84,17 +84,25 @@ size_t LogServer::fill(Feed& feed, Position until, Page& page) {
   return out.size() + scanned * kScanCost;
 }
 
-void LogServer::add(const Attempt& stored, bool answers, std::string& out) {
+// All attempts of a key are written together, whenever one of them changes.
+bool LogServer::may_have_rivals(size_t index) const {
+  return std::ranges::any_of(std::array{index - 1, index + 1}, [&](size_t beside) {
+    return beside >= records_.size() || !records_[beside] || records_[beside]->key == records_[index]->key;
+  });
+}
+
+void LogServer::add(size_t index, bool answers, std::string& out) {
+  const Attempt& stored = *records_[index];
   auto attempt = book_.for_sending(stored);
-  if (!attempt) return;
+  if (!attempt || (book_.is_overdue(stored) && book_.can_read(stored.key) && !book_.state_of(stored))) return;
   if (answers) {
     const auto answer = stored.state == State::answered ? book_.blob(stored) : std::nullopt;
     if (answer) put_item(out, *attempt, *answer);
   } else if (!stored.is_open()) {
     if (stored.state == State::answered) attempt->state = State::answered_elsewhere;
     put_item(out, *attempt);
-  } else if (book_.open_keys().contains(stored.key)) {
-    // Otherwise the outcome comes later in the log, and says all that the claim does.
+  } else if (book_.open_keys().contains(stored.key) || may_have_rivals(index)) {
+    // Otherwise its own outcome comes later in the log, and says all that the claim does.
     for (const Attempt& known : book_.attempts(stored.key)) {
       if (known.is_same(stored) && known.is_open()) put_item(out, *attempt, book_.blob(known).value_or(""));
     }

@@ -35,7 +35,9 @@ class LogServer {
 
   /// Returns what the page has cost, in bytes.
   size_t fill(Feed& feed, Position until, Page& page);
-  void add(const Attempt& stored, bool answers, std::string& out);
+  [[nodiscard]] bool may_have_rivals(size_t index) const;
+  /// Of `records_`.
+  void add(size_t index, bool answers, std::string& out);
   void describe_end(const Feed& feed, const Layout& layout, Page::Last& last) const;
 
   Book& book_;

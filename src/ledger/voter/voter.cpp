@@ -48,7 +48,7 @@ std::string withdraw_votes(std::string_view reply) {
 }  // namespace
 
 Voter::Run::Run(Member fresh, storage::Store& store, const Settings& settings, Instant now)
-    : book(store, fresh.run, settings.retention, now, mark_of(settings.earlier)),
+    : book(store, fresh.run, settings.retention, now, mark_of(settings.earlier), settings.unix_time()),
       misses_answers(book.misses_answers()),
       self{fresh.node, book.end().run()},
       follower(self, misses_answers ? without_answers(book.progress()) : book.progress(), fresh.run),
@@ -118,7 +118,7 @@ void Voter::check_reaches() {
 // that a reader is given, or it is cast in that term or a later one.
 Letters Voter::work(std::span<const LetterView> inputs, Instant now, bool more_follows) {
   auto& [book, misses_answers, self, follower, server] = *run_;
-  book.set_time(now);
+  book.set_time(now, settings_.unix_time());
   book.set_retention(settings_.retention);
   book.set_answer_retention(settings_.answer_retention);
   follower.set_answer_retention(std::min(settings_.answer_retention, settings_.retention));
@@ -180,6 +180,7 @@ void Voter::handle(NodeId from, const Envelope& envelope, Letters& outputs, Inst
   } else if (envelope.kind == Kind::page) {
     const auto page = parse<Page>(envelope.body);
     if (!page) return;
+    if (run_->follower.ranges().any()) run_->book.note_service();
     run_->follower.handle_page(from, *page, copy_page(page->attempts()), now);
   } else if (envelope.kind == Kind::survey) {
     if (const auto survey = parse<Survey>(envelope.body))
@@ -197,11 +198,11 @@ void Voter::take_roster(std::string_view body) {
   }));
   if (!run_) return;
   run_->follower.set_layout(layout_);
-  // Its clock stood while it was away, and the outcomes of its open claims aged at the others.
+  // Its clock stood while it was away, and its keys aged at the others.
   const auto own = std::ranges::find(roster->returns(), run_->self.run, &Roster::Return::run);
   if (own != roster->returns().end() && own->left_in() > aged_until_) {
     aged_until_ = own->left_in();
-    run_->book.age_open_keys({own->left_in()}, own->away_s() * 1s);
+    run_->book.note_absence({own->left_in()}, own->away_s() * 1s);
   }
 }
 
@@ -288,11 +289,14 @@ void Voter::cast_vote(const Item& ask, std::string& reply) {
       rivals_.push_back(attempt);
     }
   }
-  put(reply, Vote{.number = ask.attempt.number,
-                  .term = ask.attempt.stamp,
-                  .complete = run_->follower.complete(range_of(ask.attempt.key)),
-                  .kind = decide(ask, rivals_, is_over),
-                  .rivals = static_cast<std::uint32_t>(rivals_.size())});
+  Vote vote{.number = ask.attempt.number,
+            .term = ask.attempt.stamp,
+            .complete = run_->follower.complete(range_of(ask.attempt.key)),
+            .kind = decide(ask, rivals_, is_over)};
+  if (std::ranges::any_of(rivals_, [&](const Attempt& rival) { return book.is_overdue(rival); }))
+    hide_earlier_uses(vote);
+  vote.rivals = rivals_.size();
+  put(reply, vote);
 
   const Attempt* leading = leading_attempt(rivals_);
   for (const Attempt& rival : rivals_) {
@@ -304,6 +308,19 @@ void Voter::cast_vote(const Item& ask, std::string& reply) {
     } else {
       put_item(reply, sent, answer.value_or(""));
     }
+  }
+}
+
+// One voter's answer is replayed, so it must not be that of a key which the others have since given away.
+void Voter::hide_earlier_uses(Vote& vote) {
+  const Attempts known = std::exchange(rivals_, {});
+  if (vote.complete < vote.term) {
+    vote.kind = Vote::Kind::abstain;
+    return;
+  }
+  for (const Attempt& old : known) {
+    if (std::ranges::none_of(known, [&](const Attempt& later) { return run_->book.reuses_key(later, old); }))
+      rivals_.push_back(old);
   }
 }
 

@@ -24,6 +24,7 @@ class Voter {
     std::function<void(Book&)> on_open = [](Book&) {};
     /// The last process's. The first roster that this one is given must be no older.
     Bookmark earlier;
+    std::function<Duration()> unix_time = [] { return Duration(); };
   };
 
   struct Status {
@@ -98,6 +99,7 @@ class Voter {
   void answer_batch(NodeId from, std::string_view batch, Letters& outputs);
   void cast_vote(const Item& ask, std::string& reply);
   Vote::Kind decide(const Item& ask, const Attempts& rivals, bool is_over);
+  void hide_earlier_uses(Vote& vote);
   SurveyReply answer_survey(const Survey& survey);
 
   NodeId self_;

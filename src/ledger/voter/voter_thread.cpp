@@ -27,7 +27,8 @@ VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, co
           {.retention = settings.retention,
            .answer_retention = settings.answer_retention,
            .on_open = [directory, has_copies](Book& book) { import_old_store(directory, has_copies, book); },
-           .earlier = bookmark_.last()}),
+           .earlier = bookmark_.last(),
+           .unix_time = [] { return std::chrono::system_clock::now().time_since_epoch(); }}),
       send_(std::move(send)),
       settings_(settings),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
