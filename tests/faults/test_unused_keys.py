@@ -10,7 +10,7 @@ from rig.mesh import Mesh
 from rig.network import drop, stop_dropping
 from rig.shell import background, require, together, until
 
-ORIGINS = {"a": ["a1", "a2"], "b": ["b1"], "c": ["c1"]}
+ORIGINS = {"a": ["a1", "a2"], "b": ["b1", "b2"], "c": ["c1", "c2"]}
 
 
 def cut_off(mesh, names):
@@ -81,8 +81,8 @@ def test_a_declining_response_waits_until_its_key_is_free():
 
 
 def test_a_new_key_gets_no_conflict_after_a_short_pause():
-    mesh = Mesh(ORIGINS, cap=20).up()
-    shoppers = Shoppers(mesh, 70)
+    mesh = Mesh(ORIGINS, cap=40).up()
+    shoppers = Shoppers(mesh, 130)
     for names in (["a1"], ["b1", "c1"], mesh.gateways()) * 2:
         pids = [pid for name in names for pid in mesh.pids(name)]
         for number, seconds in ((signal.SIGSTOP, 1.2), (signal.SIGCONT, 2.5)):

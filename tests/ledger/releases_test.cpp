@@ -93,8 +93,10 @@ TEST_F(Release, SaysSoIfAPartitionStopsItsRelease) {
   const std::shared_ptr<Holds> before = std::exchange(holds, std::make_shared<Holds>());
   is_cut_off = true;
   claim();
-  reply(0);
-  tick(15);
+  for (int i = 0; i < 15; ++i) {
+    reply(0);
+    tick(1);
+  }
   EXPECT_TRUE(before->is_stuck);
   reply(0);
   EXPECT_EQ(holds->attempts, 0);

@@ -207,7 +207,8 @@ Task<Relay::Flow> Relay::advance(Instant until) {
   }
   if (const std::optional<Head> late = call_.take_late_head(); late && policy_ != nullptr) {
     keeps_copy_ = policy_->on_head(*late, false);
-    if (policy_->withholds(*late)) co_return Flow::cut;
+    if (policy_->withholds(*late) || (policy_->frees_key() && !co_await policy_->await_release()))
+      co_return Flow::cut;
   }
   step_ = co_await search_.step(*body_, keeps_copy_);
   if (!co_await window_.follow(fiber_, *body_)) step_ = BodyMasker::Step::failed;
