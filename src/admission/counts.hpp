@@ -157,7 +157,6 @@ class Counts {
   PermitPool pool;
   std::atomic<Instant> paced_until;
   Bucket detours;
-  Bucket ledger;
   std::array<Service, kServices> services;
   std::array<Counters, kSupervisorsShard + 1> counters;
   std::array<std::array<Sent, kApplications>, kSupervisorsShard + 1> sent;

@@ -42,8 +42,6 @@ constexpr Duration kLookAgain = 10ms;
 using Round = std::chrono::duration<Duration::rep, std::ratio<2, 1000>>;
 
 constexpr double kUploadShare = 0.25;  // of the permits
-/// An answer up to this size is always stored. Larger ones together may add as much for each permit.
-constexpr double kUsualAnswerBytes = 32 << 10;
 
 bool is_from_regular(const Request& request) {
   return request.exempt || request.standing >= Standing::regular;
@@ -465,15 +463,6 @@ void Shard::count_rejected(Request request, const Decision& screened) {
 
 void Shard::finish(const Request& request) {
   count_in_flight(request, -1);
-}
-
-bool Shard::may_store(SourceId source, size_t bytes, Instant now) {
-  const double cost = bytes / kUsualAnswerBytes;
-  if (cost <= 1) return true;
-  if (!counts_.ledger.take(cost, weigher_.weigh_for_ledger(source, cost, now), counts_.limit.own, now))
-    return false;
-  weigher_.count_stored(source, cost);
-  return true;
 }
 
 // The lightest go first. But a request that fits the mesh must not be refused for standing in the wrong

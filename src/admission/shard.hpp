@@ -54,8 +54,6 @@ class Shard {
   /// It is no longer in flight.
   void finish(const Request& request);
 
-  /// Whether the ledger should keep an answer of this size, beside its key.
-  bool may_store(SourceId source, size_t bytes, Instant now);
   /// Whether all that is asked of the service fits.
   [[nodiscard]] bool has_room(size_t service) const {
     return terms(service).healthy && terms(service).excess_from == kFlooder;

@@ -142,6 +142,7 @@ void GatewayEnd::receive(const mesh::Peer& from, const Envelope& envelope) {
 void GatewayEnd::count(mesh::LaneId lane, Tally tally) {
   if (tally.verdicts_size() != kVerdictCount) return;
   std::ranges::transform(verdicts_, tally.verdicts(), verdicts_.begin(), std::plus());
+  dropped_answers_ += tally.dropped_answers();
   claim_time_ += tally.claim_ns() * 1ns;
   for (const std::uint64_t edition : tally.editions()) editions_.note_use(edition, Clock::now());
   if (tally.has_found_key()) note_found_key();
@@ -269,6 +270,8 @@ void GatewayEnd::collect(node::Metrics& metrics) {
   }
   metrics.counter("ledger_claim_seconds_total", "Time that winning claims waited for their majority.",
                   to_seconds(claim_time_));
+  metrics.counter("ledger_dropped_answers_total",
+                  "Copies of long responses that a voter was too far behind to be sent.", dropped_answers_);
   metrics.gauge("ledger_lost_outcomes", "Keys in this voter's ranges whose outcome is lost and not resolved.",
                 lost_outcomes());
   std::uint64_t pending = 0;

@@ -69,6 +69,7 @@ class GatewayEnd {
   std::string briefing_;  ///< The last, wrapped.
   std::string logged_objection_;
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
+  std::uint64_t dropped_answers_ = 0;
   Duration claim_time_{};  ///< Summed over the claims that won.
   std::map<mesh::LaneId, Tally> last_tallies_;
 };

@@ -417,19 +417,6 @@ TEST(Shards, CountEachSourcesConnectionsTogether) {
   EXPECT_FALSE(shards[0].shard.must_leave_room(kHog, 100));
 }
 
-TEST(Ledger, OneSourceCannotFillItWithLongAnswers) {
-  Origins origins({.cap = 200});
-  Shard& shard = origins.gateways[0]->shards[0].shard;
-  double hog_bytes = 0;
-  for (std::uint64_t turn = 0; turn < 6000; ++turn) {
-    origins.time.run_for(10ms);
-    hog_bytes += shard.may_store(kHog, 900'000, origins.time.now()) ? 900'000 : 0;
-    EXPECT_TRUE(shard.may_store(kHog, 16'000, origins.time.now()));
-    if (turn % 100 == 99) EXPECT_TRUE(shard.may_store({100 + turn}, 100'000, origins.time.now())) << turn;
-  }
-  EXPECT_LT(hog_bytes / 60, 200 * (32 << 10));
-}
-
 TEST(FlowEntries, ASourceThatOpensAndClosesConnectionsCannotFillTheTables) {
   Origins origins({.configure = [](config::MeshConfig& config) { config.filter.flows = 1000; }});
   Sockets& sockets = origins.gateways[0]->supervisor.sockets();

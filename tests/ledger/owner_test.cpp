@@ -225,6 +225,25 @@ TEST_F(OneClaim, IsOpenUntilItIsSettled) {
   EXPECT_FALSE(owner.is_open(1));
 }
 
+TEST(Owner, LongAnswersHoldUpNoClaimAndWaitWithinABound) {
+  size_t asks = 0;
+  Owner owner(1,
+              {[](NodeId) { return true; },
+               [&](NodeId, std::string_view batch) { asks += count_in(batch, Request::claim); }},
+              16);
+  owner.set_layout(Layout(roster_with(kThreeVoters)));
+  const std::string answer(1'000'000, 'x');
+  for (std::uint64_t number = 1; number <= 100; ++number) {
+    owner.settle({{.owner_run = 1, .number = number}}, State::answered, answer);
+    owner.flush();
+    if (number == 30) EXPECT_EQ(owner.take_dropped_answers(), 0);
+  }
+  EXPECT_GT(owner.take_dropped_answers(), 3 * 60);
+  owner.claim(kClaim, "", [](const Finding&) {}, Instant(1h));
+  owner.flush();
+  EXPECT_EQ(asks, 3);
+}
+
 class UnstoredRelease : public testing::Test {
  protected:
   UnstoredRelease() {

@@ -97,10 +97,9 @@ std::string_view name_of(Standing standing) {
   return kNames[static_cast<size_t>(standing)];
 }
 
-void SourceEntry::fade(float age_s, float fast, float past) {
+void SourceEntry::fade(float age_s, float fast, float /*past*/) {
   const float slow = std::exp(-age_s / static_cast<float>(kHistoryS));
-  ledger_history *= past;
-  for (float* count : {&handshakes, &resets, &blocked, &eager, &ledger, &ignored_recently}) *count *= fast;
+  for (float* count : {&handshakes, &resets, &blocked, &eager, &ignored_recently}) *count *= fast;
   for (float* count : {&opened, &let_in, &repeats, &refused, &ignored}) *count *= slow;
   lately.fade(slow);
   floods &= ignored >= kManyIgnored;
@@ -177,12 +176,6 @@ Sources::Judgement Sources::judge(SourceId id, const Usage& unreported, Instant 
   return judged;
 }
 
-Weight Sources::weigh_for_ledger(SourceId id, const Usage& unreported, Instant now) const {
-  const SourceEntry entry = read(id.value, now);
-  const double expected = entry.ledger_history * kRecentS / SourceEntry::kHistoryS;
-  return doublings(beyond(entry.ledger + unreported.ledger_asked, expected) / kFree, kHeavy, kChurner - 1);
-}
-
 bool Sources::is_banned(SourceId id, Instant now) const {
   const SourceEntry* found = find(id.value);
   return found != nullptr && now < found->banned_until;
@@ -226,8 +219,6 @@ std::optional<std::uint32_t> Sources::limit_for(SourceId id, std::uint32_t pool,
 Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now) {
   SourceEntry& entry = place(id.value, now);
   add(entry, usage.requests);
-  entry.ledger += usage.ledger_asked;
-  entry.ledger_history += header_->is_full ? 0 : usage.ledger_stored;
   entry.handshakes += usage.handshakes;
   entry.opened += usage.handshakes;
   entry.let_in += usage.handshakes - usage.resets;

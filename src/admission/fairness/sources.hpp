@@ -24,14 +24,12 @@ std::string to_string(SourceId source);
 struct Usage {
   Activity requests;
   float handshakes = 0;
-  float resets = 0;        ///< Those of them that were refused.
-  float blocked = 0;       ///< Requests that a rule dropped. They are not in `requests`.
-  float repeats = 0;       ///< Requests on connections that had been used before.
-  float eager = 0;         ///< Those of them that came the moment that the last had its answer.
-  float ignored = 0;       ///< Refusals after which it asked again at once.
-  float streams = 1;       ///< The most that one of those connections has had open at once.
-  float ledger_asked = 0;  ///< For long answers, in usual ones.
-  float ledger_stored = 0;
+  float resets = 0;   ///< Those of them that were refused.
+  float blocked = 0;  ///< Requests that a rule dropped. They are not in `requests`.
+  float repeats = 0;  ///< Requests on connections that had been used before.
+  float eager = 0;    ///< Those of them that came the moment that the last had its answer.
+  float ignored = 0;  ///< Refusals after which it asked again at once.
+  float streams = 1;  ///< The most that one of those connections has had open at once.
 };
 
 /// What a source has done over the last two minutes.
@@ -63,13 +61,11 @@ struct SourceEntry : HistoryEntry {
   Instant limited;         ///< When the sites were last told to.
   Instant told;
   Instant crowd_until;
-  float ledger_history = 0;
   // These fade over kRecentS:
   float handshakes = 0;
   float resets = 0;
   float blocked = 0;
   float eager = 0;
-  float ledger = 0;
   float ignored_recently = 0;
   // And these over kHistoryS, with room or without:
   Activity lately;
@@ -121,7 +117,6 @@ class Sources : public HistoryTable<SourceEntry> {
   /// part.
   [[nodiscard]] Judgement judge(SourceId id, const Usage& unreported, Instant now,
                                 Random* random = nullptr) const;
-  [[nodiscard]] Weight weigh_for_ledger(SourceId id, const Usage& unreported, Instant now) const;
   [[nodiscard]] bool is_banned(SourceId id, Instant now) const;
   /// Whether it has lately been served while there was room.
   [[nodiscard]] bool has_history(SourceId id, Instant now) const {

@@ -109,12 +109,6 @@ std::optional<Sources::Judgement> Weigher::weigh_connection(SourceId source, Ins
   return histories_.sources.judge(source, {}, now);
 }
 
-Weight Weigher::weigh_for_ledger(SourceId source, float cost, Instant now) {
-  Usage& usage = usage_of(source);
-  usage.ledger_asked += cost;
-  return histories_.sources.weigh_for_ledger(source, usage, now);
-}
-
 void Weigher::summarize(Summary& summary) {
   for (const auto& [source, usage] : usage_) summary.usage.push_back({source, usage});
   for (const auto& [value, activity] : traits_) summary.traits.push_back({value, activity});

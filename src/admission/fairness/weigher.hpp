@@ -27,8 +27,6 @@ class Weigher {
   /// It counts the handshake. Nothing for a source that is banned.
   std::optional<Sources::Judgement> weigh_connection(SourceId source, Instant now);
   void count_reset(SourceId source) { ++usage_of(source).resets; }
-  Weight weigh_for_ledger(SourceId source, float cost, Instant now);
-  void count_stored(SourceId source, float cost) { usage_of(source).ledger_stored += cost; }
 
   /// Moves its counts there.
   void summarize(Summary& summary);

@@ -160,10 +160,8 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void report_answered(int status, std::optional<std::string> stored) override {
     report_received();
-    const bool is_kept = (claim_ || redirect_) && stored &&
-                         admission_.may_store(request_.source, stored->size(), Clock::now());
-    if (claim_) claim_->complete(is_kept ? std::optional<std::string_view>(*stored) : std::nullopt, status);
-    if (redirect_ && is_kept) redirect_->set_answer(std::move(*stored));
+    if (claim_) claim_->complete(stored, status);
+    if (redirect_ && stored) redirect_->set_answer(std::move(*stored));
     close();
   }
 

@@ -332,6 +332,7 @@ Tally Claimant::take_tally() {
   Tally tally;
   for (std::uint64_t& count : verdicts_) tally.add_verdicts(std::exchange(count, 0));
   tally.set_claim_ns(std::exchange(claim_time_, {}) / 1ns);
+  tally.set_dropped_answers(owner_.take_dropped_answers());
   tally.set_pending(owner_.pending());
   tally.set_has_found_key(std::exchange(has_found_key_, false));
   for (const std::uint64_t edition : editions_.take_used()) tally.add_editions(edition);

@@ -29,11 +29,19 @@ void Outbox::add_ask(const Attempt& attempt, std::string_view note) {
 }
 
 void Outbox::add_update(const Attempt& attempt, std::string_view answer) {
-  put_item(room_for(sizeof attempt + answer.size()).message, attempt, answer);
+  if (answer.size() <= kUsualAnswerBytes)
+    return put_item(room_for(sizeof attempt + answer.size()).message, attempt, answer);
+  put_item(long_answers_.emplace_back(), attempt, answer);
+  long_answer_bytes_ += long_answers_.back().size();
 }
 
 void Outbox::flush(std::uint64_t owner_run, size_t window_bytes,
                    const std::function<void(std::string_view)>& send) {
+  for (; !long_answers_.empty() && unconfirmed_bytes() < window_bytes / 2; long_answers_.pop_front()) {
+    const std::string& item = long_answers_.front();
+    room_for(item.size()).message.append(item);
+    long_answer_bytes_ -= item.size();
+  }
   while (!queue_.empty() && unconfirmed_bytes_ < window_bytes) {
     Queued& batch = queue_.front();
     Sent& sent = unconfirmed_[++last_batch_] = {std::move(batch.message)};
@@ -82,6 +90,7 @@ std::string Outbox::unstored() const {
   std::string updates;
   for (const auto& [id, sent] : unconfirmed_) updates.append(sent.updates());
   for (const Queued& batch : queue_) updates.append(batch.message, kHeadBytes);
+  for (const std::string& item : long_answers_) updates.append(item);
   return updates;
 }
 

@@ -1,6 +1,6 @@
 // What an owner has to tell one voter. Asks are sent once, as their attempt repeats them if need be. Updates
 // are kept until the voter has stored them: a lost release would use up the key of a request that was
-// refused.
+// refused. Long answers wait apart, so that no number of them holds up anybody's claims.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -16,6 +16,8 @@ namespace seawall::ledger {
 
 class Outbox {
  public:
+  static constexpr size_t kUsualAnswerBytes = 32 << 10;
+
   void add_ask(const Attempt& attempt, std::string_view note);
   void add_update(const Attempt& attempt, std::string_view answer);
   /// Makes sure that the voter has something to reply to.
@@ -37,9 +39,11 @@ class Outbox {
   /// The updates that the voter has yet to store.
   [[nodiscard]] std::string unstored() const;
 
-  [[nodiscard]] bool has_queue() const { return !queue_.empty(); }
-  [[nodiscard]] bool empty() const { return queue_.empty() && unconfirmed_.empty(); }
-  /// Sent or not.
+  [[nodiscard]] bool has_queue() const { return !queue_.empty() || !long_answers_.empty(); }
+  [[nodiscard]] bool empty() const { return !has_queue() && unconfirmed_.empty(); }
+  /// Those that wait apart.
+  [[nodiscard]] size_t long_answer_bytes() const { return long_answer_bytes_; }
+  /// All the rest, sent or not.
   [[nodiscard]] size_t unconfirmed_bytes() const { return unconfirmed_bytes_ + queued_bytes_; }
 
  private:
@@ -61,6 +65,8 @@ class Outbox {
 
   std::deque<Queued> queue_;
   size_t queued_bytes_ = 0;
+  std::deque<std::string> long_answers_;  ///< As items.
+  size_t long_answer_bytes_ = 0;
   Queued spare_;  ///< The memory of earlier batches.
   std::uint64_t last_batch_ = 0;
   std::map<std::uint64_t, Sent> unconfirmed_;

@@ -9,6 +9,8 @@ constexpr size_t kFullBatchClaims = 32;
 /// For each voter, over all owners of a gateway, and the least for one of them.
 constexpr size_t kMaxUnconfirmedBytes = 64 << 20;
 constexpr size_t kMinUnconfirmedBytes = 8 << 20;
+/// Long answers may wait for all voters together up to so many times that.
+constexpr size_t kLongAnswerRoom = 12;
 constexpr Duration kSlow = 750ms;
 /// After this, only votes that are already on their way are waited for. It outlasts the replacement of a
 /// voter that has died.
@@ -106,7 +108,7 @@ void Owner::redirect_updates(const Layout& earlier) {
         const bool is_needed = has_left || !earlier.lists(voter, range);
         const auto& attempt = update->attempt;
         if (is_needed && redirected.emplace(voter, attempt.owner_run, attempt.number, attempt.state).second)
-          outboxes_[voter].add_update(attempt, update->blob);
+          tell(voter, attempt, update->blob);
       }
     }
   }
@@ -210,8 +212,20 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   update.state = state;
   for (const NodeId voter : voters) {
     if (!has(ticket.asked, voter) && (all_should_hear ? congested(voter) : !usable(voter))) continue;
-    outboxes_[voter].add_update(update, state == State::answered ? answer : "");
+    tell(voter, update, state == State::answered ? answer : "");
   }
+}
+
+// A voter that is told only the outcome copies the answer from any other that has it.
+void Owner::tell(NodeId voter, Attempt update, std::string_view answer) {
+  Outbox& outbox = outboxes_[voter];
+  if (answer.size() > Outbox::kUsualAnswerBytes &&
+      outbox.long_answer_bytes() * layout_.all_voters().size() > kLongAnswerRoom * max_unconfirmed_bytes_) {
+    ++dropped_answers_;
+    update.state = State::done;
+    answer = {};
+  }
+  outbox.add_update(update, answer);
 }
 
 void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
@@ -367,7 +381,7 @@ void Owner::start_queued(Instant now) {
 
 Owner::Ballot* Owner::nearest_offer(Poll& poll) const {
   const Attempt* rival = leading_attempt(poll.finding.rivals);
-  if (rival == nullptr || rival->state != State::answered_elsewhere) return nullptr;
+  if (rival == nullptr || rival->state != State::answered_elsewhere || poll.sought) return nullptr;
   Ballot* nearest = nullptr;
   for (Ballot& ballot : poll.ballots) {
     if (ballot.offered_bytes > 0 && links_.reachable(ballot.voter.member.node) &&

@@ -96,6 +96,8 @@ class Owner {
   }
   /// Whether some outcome or release is on the disk of no voter within reach.
   [[nodiscard]] bool has_unstored_updates() const;
+  /// How often since the last call a voter was too far behind to be sent a long answer.
+  std::uint64_t take_dropped_answers() { return std::exchange(dropped_answers_, 0); }
 
  private:
   struct Ballot {
@@ -141,6 +143,7 @@ class Owner {
   void ask_voters(Poll& poll);
   [[nodiscard]] bool hears_a_voter(const Poll& poll);
   void ask_after_probes();
+  void tell(NodeId voter, Attempt update, std::string_view answer);
   void redirect_updates(const Layout& earlier);
   [[nodiscard]] bool congested(NodeId voter);
   [[nodiscard]] bool usable(NodeId voter);
@@ -160,6 +163,7 @@ class Owner {
   Layout layout_;
   size_t max_unconfirmed_bytes_;  ///< A voter that is further behind is given no new work.
   size_t unflushed_claims_ = 0;
+  std::uint64_t dropped_answers_ = 0;
   Numbered<Poll> pending_;  ///< By attempt number.
   absl::flat_hash_set<std::uint64_t> won_;
   std::map<NodeId, Outbox> outboxes_;
