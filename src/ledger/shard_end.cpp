@@ -72,6 +72,10 @@ bool ShardEnd::has_unstored_outcomes() const {
   return claimant_ && claimant_->owner().has_unstored_updates();
 }
 
+void ShardEnd::leave_outcomes() {
+  if (claimant_) claimant_->leave_updates();
+}
+
 void ShardEnd::tick(Instant now) {
   for (; !waiting_.empty() && waiting_.front().deadline <= now; waiting_.pop_front())
     waiting_.front().on_decision({});

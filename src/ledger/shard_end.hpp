@@ -29,6 +29,8 @@ class ShardEnd {
   [[nodiscard]] bool available() const { return is_available_; }
   /// Whether an exit now would lose what has become of some request.
   [[nodiscard]] bool has_unstored_outcomes() const;
+  /// Call it when the supervisor has gone. The next run then delivers the outcomes that this one cannot.
+  void leave_outcomes();
 
  private:
   struct Waiting {

@@ -1,5 +1,6 @@
 """Responses that a retry must get again, although they were long, or their gateway lost its voter."""
 import time
+from pathlib import Path
 
 import pytest
 
@@ -25,3 +26,17 @@ def test_long_responses_are_all_replayed_under_a_small_cap():
     assert tally(retries) == {"200 replay": 70}
     assert all(again.body == answer.body for again, answer in zip(retries, first))
     assert mesh.metrics("a1")["ledger_dropped_answers_total"] == 0
+
+
+@pytest.mark.several_shards
+def test_acknowledged_payments_keep_their_responses_when_a_lone_supervisor_is_killed():
+    mesh, keys, path = Mesh().up(), [f"order-{n}" for n in range(15)], "/pay?delay=2"
+    clients, answers = [mesh.client_of("a1") for _ in keys], []
+    background(lambda: answers.extend(together(lambda n: clients[n].ask(path, keys[n]), range(len(keys)))))
+    require(until(lambda: all(map(mesh.runs, keys)), 10, 0.01), "the requests did not run")
+    mesh.processes["a1"].kill()
+    mesh.start("a1")
+    require(tally(until(lambda: answers, 20)) == {"200": 15}, "the payments were not acknowledged")
+    mesh.await_service()
+    assert until(lambda: not list(Path("/run/a1").glob("ledger-updates-*")), 10)
+    assert tally(mesh.pay(keys, path)) == {"200 replay": 15}

@@ -28,7 +28,10 @@ ShardEnd::ShardEnd(node::ShardNode& node, Shard& shard, flows::ShardEnd& tunnel)
     resume(order.resume(), std::move(message.descriptors[0]));
   }
   node.channel().on_receive(ipc::Subject::handover, std::bind_front(&ShardEnd::obey, this));
-  node.channel().on_close([this] { settle_and(Aim::exit); });
+  node.channel().on_close([this] {
+    shard_.leave_outcomes();
+    settle_and(Aim::exit);
+  });
 }
 
 // One whose service has changed meanwhile is left to be reset, as those of a dead shard are.

@@ -34,6 +34,7 @@ class Shard {
   [[nodiscard]] bool has_unstored_outcomes() const { return ledger_.has_unstored_outcomes(); }
   /// Whether one has yet to reach the home of a guest.
   [[nodiscard]] bool has_unsent_parcels() const { return router_.has_backlog(); }
+  void leave_outcomes() { ledger_.leave_outcomes(); }
 
  private:
   void obey(const ipc::Message& message);

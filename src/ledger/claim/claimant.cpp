@@ -16,6 +16,7 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
       unsent_(runtime / "ledger-unsent", run_,
               Unsent::slots_for(
                   shard ? config.find_origin(config.find_gateway(mesh.self())->origin)->cap_rps : 0, owners)),
+      leftovers_(runtime / "ledger-updates", run_, config.ledger.retention),
       owner_(run_,
              {.reachable = [this](NodeId id) { return courier_.reaches({id, mesh::kVoterLane}); },
               .send = [this](NodeId to,
@@ -71,7 +72,17 @@ void Claimant::follow(const Roster& roster) {
   survey_slack();
   if (owner_.layout().all_voters().empty()) return;
   for (const Attempt& orphan : unsent_.take_orphans()) owner_.settle({orphan}, State::released);
+  const std::string adopted = leftovers_.take_adopted();
+  for (std::string_view rest = adopted; const auto update = take_item(rest);) {
+    const auto voters = owner_.layout().voters(range_of(update->attempt.key));
+    owner_.settle({.attempt = update->attempt, .asked = {voters.begin(), voters.end()}},
+                  update->attempt.state, update->blob);
+  }
   flush_.request();
+}
+
+void Claimant::leave_updates() {
+  owner_.copy_updates([this](const Item& update) { leftovers_.add(update); });
 }
 
 void Claimant::receive(const mesh::Peer& from, const Envelope& envelope) {
@@ -84,6 +95,7 @@ void Claimant::tick(Instant now) {
   survey_slack();
   owner_.tick(now);
   inquiries_.tick(now);
+  if (leftovers_.awaits_delivery() && !owner_.has_unstored_updates()) leftovers_.mark_delivered();
   if (!is_idle()) flush_.request();
 }
 

@@ -6,6 +6,7 @@
 #include "config/mesh_config.hpp"
 #include "ledger/claim/claim.hpp"
 #include "ledger/claim/inquiries.hpp"
+#include "ledger/claim/leftovers.hpp"
 #include "ledger/claim/slack.hpp"
 #include "ledger/claim/unsent.hpp"
 #include "ledger/claim/verdict.hpp"
@@ -35,7 +36,9 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void receive(const mesh::Peer& from, const Envelope& envelope);
   /// Every kOwnerTick, unless it is idle.
   void tick(Instant now);
-  [[nodiscard]] bool is_idle() const { return owner_.is_idle() && inquiries_.is_idle(); }
+  [[nodiscard]] bool is_idle() const {
+    return owner_.is_idle() && inquiries_.is_idle() && !leftovers_.awaits_delivery();
+  }
   /// Called when it may have ceased to be idle.
   std::function<void()> on_work = [] {};
 
@@ -48,6 +51,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
   void mark_unsent(const Ticket& ticket) { unsent_.add(ticket.attempt); }
+  /// This process is about to end, so the next must be able to deliver its updates.
+  void leave_updates();
   /// Call it after using owner() directly.
   void flush_soon() { flush_.request(); }
 
@@ -108,6 +113,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Courier courier_;
   LiveOwners live_owners_;
   Unsent unsent_;
+  Leftovers leftovers_;
   Owner owner_;
   Inquiries inquiries_;
   Batcher flush_;

@@ -210,9 +210,23 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   Attempt update = ticket.attempt;
   update.request = Request::update;
   update.state = state;
+  if (state != State::answered) answer = {};
+  if (copy_) copy_({update, answer});
   for (const NodeId voter : voters) {
     if (!has(ticket.asked, voter) && (all_should_hear ? congested(voter) : !usable(voter))) continue;
-    tell(voter, update, state == State::answered ? answer : "");
+    tell(voter, update, answer);
+  }
+}
+
+void Owner::copy_updates(std::function<void(const Item&)> copy) {
+  copy_ = std::move(copy);
+  std::set<std::tuple<std::uint64_t, std::uint64_t, State>> copied;
+  for (const auto& [voter, outbox] : outboxes_) {
+    const std::string bytes = outbox.unstored();
+    for (std::string_view updates = bytes; const auto update = take_item(updates);) {
+      const Attempt& attempt = update->attempt;
+      if (copied.emplace(attempt.owner_run, attempt.number, attempt.state).second) copy_(*update);
+    }
   }
 }
 

@@ -76,6 +76,8 @@ class Owner {
   void read_back(const Attempt& attempt, std::function<void(bool is_stored)> on_read, Instant now);
   /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
+  /// Gives `copy` each update that some voter has yet to store, now and from now on.
+  void copy_updates(std::function<void(const Item&)> copy);
 
   /// `now` is read after the reply arrived.
   void handle_reply(NodeId from, std::string_view reply, Instant now);
@@ -160,6 +162,7 @@ class Owner {
 
   std::uint64_t run_;
   Links links_;
+  std::function<void(const Item&)> copy_;
   Layout layout_;
   size_t max_unconfirmed_bytes_;  ///< A voter that is further behind is given no new work.
   size_t unflushed_claims_ = 0;
