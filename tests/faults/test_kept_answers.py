@@ -1,4 +1,5 @@
-"""Responses that a retry must get again, although they were long, or their gateway lost its voter."""
+"""Responses that a retry must get again, although they were long or withheld, or their gateway lost its voter."""
+import base64
 import time
 from pathlib import Path
 
@@ -40,3 +41,34 @@ def test_acknowledged_payments_keep_their_responses_when_a_lone_supervisor_is_ki
     mesh.await_service()
     assert until(lambda: not list(Path("/run/a1").glob("ledger-updates-*")), 10)
     assert tally(mesh.pay(keys, path)) == {"200 replay": 15}
+
+
+def test_a_withheld_response_is_replayed_once_its_address_may_be_shown():
+    mesh = Mesh({"a": ["a1", "a2"]}).up()
+    token = base64.urlsafe_b64encode(b'{"iss":"http://10.0.0.99/receipts"}')
+    first, other = mesh.client_of("a1"), mesh.client_of("a2")
+
+    def sign(request):
+        request.read_body()
+        request.answer(200, None, {"Set-Cookie": f"session={token.decode()}"} if request.path == "/cookie" else {})
+        for part in (b"paid ", token if request.path == "/body" else b"it", b" ", b"in full"):
+            time.sleep(0.2)
+            request.chunk(part)
+        request.chunk(b"")
+
+    def configure(line, *names):
+        mesh.extra = f'[gateway.service.payments]\n{line} = ["10.0.0.99"]\n'
+        mesh.init()
+        mesh.reload(*names)
+    clients = {"/cookie": first, "/body": mesh.client_of("a1")}
+    mesh.handle_with(sign)
+    configure("hidden_addresses", "a1")
+    time.sleep(1)
+    assert {client.ask(path, path).status for path, client in clients.items()} <= {502, 0}
+    assert [other.ask(path, path).label for path in clients] == ["409 key_answer_withheld"] * 2, "a2 hides what a1 did"
+
+    configure("shown_addresses")
+    for path in clients:
+        retry = until(lambda: (answer := mesh.ask(path, path)).label == "200 replay" and answer, 10)
+        assert retry and token in retry.body + retry.headers.as_bytes() and b"in full" in retry.body
+        assert mesh.runs(path) == 1

@@ -50,17 +50,23 @@ def pay(mesh, key, answer=b""):
 def test_a_signed_token_that_names_an_address_is_withheld_and_its_payment_runs_once():
     mesh = Mesh().up()
     clean, named = token("10.0.0.99"), token(mesh.address["app-a"])
+
+    def has_kept_outcome(place):
+        """An early hint is no part of the stored response."""
+        retry = pay(mesh, place)
+        assert named[:20] not in retry, place
+        return b"Idempotent-Replayed" in retry if place == "hint" else retry.startswith(b"HTTP/1.1 409") and b"key_answer_withheld" in retry
     for place, write in PLACES.items():
         assert clean in pay(mesh, f"clean-{place}", write(clean)), place
         answer = pay(mesh, place, write(named))
         assert answer.startswith(b"HTTP/1.1 502") and named[:20] not in answer, place
-        assert pay(mesh, place).startswith(b"HTTP/1.1 409"), place
+        assert has_kept_outcome(place), place
     mesh.kill("a1")
     mesh.start("a1")
     mesh.handle_with(lambda request: (request.read_body(), request.answer()))
     mesh.await_service()
     for place in PLACES:
-        assert until(lambda: b"key_outcome_lost" in pay(mesh, place), 10), place
+        assert until(lambda: has_kept_outcome(place), 10), place
         assert mesh.runs(place) == 1, place
 
 

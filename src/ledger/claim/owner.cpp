@@ -358,7 +358,8 @@ void Owner::finish(Poll& poll, bool won) {
     poll.finding.won = std::move(poll.ticket);
     return on_finding(std::move(poll.finding));
   }
-  // No answer could call a key unused under which an earlier attempt was sent, so none waits for this release.
+  // No answer could call a key unused under which an earlier attempt was sent, so none waits for this
+  // release.
   const Attempt* leading = leading_attempt(poll.finding.rivals);
   if (leading != nullptr && leading->state != State::claimed) poll.ticket.holders.clear();
   if (!poll.only_looks()) settle(poll.ticket, State::released);

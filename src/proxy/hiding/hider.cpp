@@ -51,7 +51,7 @@ void Hider::add_source(const IpAddress& address) {
 
 void Hider::add(const IpAddress& address, Rule if_public) {
   if (!address.is_v4() && is_loopback(address)) return;  // it tells nothing, and chance makes 0--1
-  if (std::ranges::any_of(shown_, [&](const Prefix& prefix) { return prefix.contains(address); })) return;
+  if (shows(address)) return;
   secrets_[address] = is_private(address) ? Rule::mask : if_public;
   with_ipv6_ = with_ipv6_ || !address.is_v4();
 }
@@ -63,6 +63,10 @@ bool Hider::with_ipv6(const Viewer& viewer) const {
 bool Hider::hides(const IpAddress& address) const {
   const auto secret = secrets_.find(address);
   return secret != secrets_.end() && secret->second != Rule::warn;
+}
+
+bool Hider::shows(const IpAddress& address) const {
+  return std::ranges::any_of(shown_, [&](const Prefix& prefix) { return prefix.contains(address); });
 }
 
 std::vector<IpAddress> Hider::hidden() const {

@@ -49,6 +49,8 @@ class Hider {
   [[nodiscard]] bool is_on() const { return is_on_; }
   [[nodiscard]] bool with_ipv6(const Viewer& viewer) const;
   [[nodiscard]] bool hides(const IpAddress& address) const;
+  /// Whether the operator has exempted it.
+  [[nodiscard]] bool shows(const IpAddress& address) const;
   [[nodiscard]] std::vector<IpAddress> hidden() const;
 
   /// The public addresses of the origins that a request held. It is searched only when that matters, and

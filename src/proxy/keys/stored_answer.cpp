@@ -18,7 +18,7 @@ constexpr std::string_view kAnyMethod = "POST";
 }  // namespace
 
 std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail,
-                                         const Head* request) {
+                                         const Head* request, std::span<const IpAddress> hidden) {
   wire::StoredAnswer stored;
   stored.set_version(kFormatVersion);
   if (tail) {
@@ -32,8 +32,10 @@ std::optional<std::string> encode_stored(const Answer* answer, const std::option
   }
   if (const std::string* id = request != nullptr ? request->find(kRequestIdField) : nullptr)
     stored.set_request_id(*id);
+  for (const IpAddress& address : hidden) stored.add_hidden_addresses(std::string(as_text(address.bytes())));
   if (stored.ByteSizeLong() > ledger::kMaxAnswerBytes) stored.clear_message();
   if (stored.message().empty() && !tail) return std::nullopt;
+  if (!hidden.empty()) stored.mutable_unmasked_message()->swap(*stored.mutable_message());
   return stored.SerializeAsString();
 }
 
@@ -46,7 +48,10 @@ StoredAnswer decode_stored(const std::string& bytes) {
                     stored.has_tail_whole_bytes() ? std::optional(stored.tail_whole_bytes()) : std::nullopt};
   }
   Parser parser = Parser::for_answer(kAnyMethod, Parser::From::gateway);
-  if (!stored.message().empty()) parser.feed(stored.message());
+  for (const std::string& address : stored.hidden_addresses())
+    decoded.hidden.push_back(IpAddress::from_bytes(as_bytes(address)));
+  const std::string& message = decoded.hidden.empty() ? stored.message() : stored.unmasked_message();
+  if (!message.empty()) parser.feed(message);
   if (!parser.done()) return decoded;
   decoded.answer = parser.take_message();
   decoded.answer->head.remove("Transfer-Encoding");
@@ -77,11 +82,11 @@ std::string stored_request_id(const std::string& bytes) {
 // A Location that only mends a slash tells a client nothing that it has not sent. The rest of the answer may.
 ledger::Redirect read_redirect(const std::string& bytes, const ledger::Destination& destination) {
   wire::StoredAnswer stored;
-  const auto [answer, tail] = decode_stored(bytes);
+  const auto [answer, tail, hidden] = decode_stored(bytes);
   if (!answer || !stored.ParseFromString(bytes) || !stored.has_onward())
     return {.may_be_retry = destination.may_be_retry};
   ledger::Redirect redirect = weigh_follower(stored.onward(), destination);
-  if (stored.onward().only_mends_slash()) {
+  if (stored.onward().only_mends_slash() && hidden.empty()) {
     const std::string& location = *answer->head.find("Location");
     Answer bare = make_answer(answer->head.status, "text/plain", {});
     bare.head.set("Location", location.substr(0, location.find('#')));

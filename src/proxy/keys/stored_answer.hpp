@@ -2,8 +2,10 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <string>
 
+#include "base/address.hpp"
 #include "ledger/request.hpp"
 #include "proxy/http/message.hpp"
 #include "proxy/keys/digests.hpp"
@@ -13,12 +15,14 @@ namespace seawall::proxy {
 struct StoredAnswer {
   std::optional<Answer> answer;    ///< Nothing if it was too long to keep.
   std::optional<TailDigest> tail;  ///< Of the request. Nothing if it had none, or it is not known.
+  std::vector<IpAddress> hidden;   ///< What may still be in an answer that was withheld.
 };
 
 /// Leaves out an answer that is too long for the ledger. Nothing if there is then nothing to store.
-/// A redirect can be followed only if its request is given.
+/// A redirect can be followed only if its request is given. `hidden` is for an answer that is not masked.
 std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail,
-                                         const Head* request = nullptr);
+                                         const Head* request = nullptr,
+                                         std::span<const IpAddress> hidden = {});
 /// Empty if it is of a format that this release cannot read.
 StoredAnswer decode_stored(const std::string& bytes);
 

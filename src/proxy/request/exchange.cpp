@@ -408,13 +408,15 @@ bool Exchange::withholds(const Head& head) const {
 void Exchange::on_answer(const Answer* copy) {
   const Outcome outcome = relay_->outcome();
   status_ = outcome.status;
-  if (leaves_trace_)
-    return ticket_->report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
+  const auto stored = [&] {
+    return encode_stored(copy, request_.tail_digest(), &request_.head(), relay_->unmasked_addresses());
+  };
+  if (leaves_trace_) return ticket_->report_answered(status_, stored());
   if (!keyed_) return ticket_->report_answered(status_, std::nullopt);
   const bool ran_in_part = relay_->may_have_run_in_part();
   if (relay_->answers_whole_request() || (ran_in_part && !relay_->upload_was_cut()) ||
       (copy != nullptr && onward_of(request_.head(), copy->head)))
-    return ticket_->report_answered(status_, encode_stored(copy, request_.tail_digest(), &request_.head()));
+    return ticket_->report_answered(status_, stored());
   const bool rejects = outcome.is_rejection() || ledger::is_redirect(status_);
   if (ran_in_part || (!rejects && !relay_->upload_was_cut())) return ticket_.reset();
   ticket_->leave_key_unused(status_);

@@ -34,11 +34,9 @@ std::optional<std::uint64_t> length_of_body(Parser& answer) {
   return answer.done() ? std::optional(answer.body().size()) : std::nullopt;
 }
 
-void warn_of_withholding(const Service& service) {
-  spdlog::warn(
-      "an answer of {} was withheld: it cannot be searched for addresses, at least in the memory that is "
-      "free, or one cannot be taken out of it",
-      service.name);
+void remove_own_fields(std::vector<Field>& fields) {
+  std::erase_if(fields,
+                [](const Field& field) { return field.is("Seawall-Status") || field.is(kReplacedField); });
 }
 
 }  // namespace
@@ -99,11 +97,11 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   ++context_.counters.answers(std::max(parser.head().status / 100, 2));
   if (policy.withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
   if (policy.frees_key() && !co_await policy.await_release()) co_return Trouble{Refusal::key_held};
+  // A replay searches a part without regard to its neighbours.
+  if (keeps_copy_ && service_.hider.is_on() && !switches && parser.head().status != 206)
+    original_ = Answer{parser.head()};
   head_ = take_head();
-  if (field_masker_.is_spoiled()) {
-    warn_of_withholding(service_);
-    co_return Trouble{Refusal::outcome_unknown};
-  }
+  if (field_masker_.is_spoiled()) co_return co_await withhold();
   add_date(head_);
   if (switches) co_return co_await relay_websocket();
 
@@ -115,14 +113,12 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   // To grow it step by step would cost as much as the search.
   if (!parser.done())
     body_->output().reserve(std::min<std::uint64_t>(parser.framing().length, kMaxHeldBytes));
-  body_->add(std::exchange(parser.body(), {}), parser.done());
+  take_body();
   is_live_ = is_live(head_);
   const bool is_held = !is_live_ || range_.cuts() || parser.framing().kind == Framing::Kind::length;
   if (!is_searchable || body_->is_decoded() != range_.must_decode() ||
-      (!is_held && !keeps_copy_ && service_.hider.is_on() && !window_.admits(head_))) {
-    warn_of_withholding(service_);
-    co_return Trouble{Refusal::outcome_unknown};
-  }
+      (!is_held && !keeps_copy_ && service_.hider.is_on() && !window_.admits(head_)))
+    co_return co_await withhold();
   const Instant began = Clock::now();
   const Instant until = hold_until();
   const Alarm alarm(context_.alarms, fiber_, parser.done() || !is_held ? Fiber::kNever : until);
@@ -166,9 +162,47 @@ Head Relay::take_head() {
   return head;
 }
 
+void Relay::take_body() {
+  Parser& parser = call_.answer();
+  if (original_ && original_->body.size() + parser.body().size() > ledger::kMaxAnswerBytes) original_.reset();
+  if (original_) original_->body += parser.body();
+  if (original_ && parser.done()) original_->trailers = parser.trailers();
+  std::string part = std::exchange(parser.body(), {});
+  if (body_) body_->add(std::move(part), parser.done());
+}
+
+Task<Trouble> Relay::withhold() {
+  spdlog::warn(
+      "an answer of {} was withheld: it cannot be searched for addresses, at least in the memory that is "
+      "free, or one cannot be taken out of it",
+      service_.name);
+  constexpr Trouble kWithheld{Refusal::outcome_unknown};
+  if (!keeps_copy_) co_return kWithheld;
+  if (!body_) take_body();
+  body_.reset();
+  const Instant until = Clock::now() + context_.application_timeout;
+  while (original_ && !call_.answer().done()) {
+    if (Clock::now() >= until ||
+        co_await call_.read_more(until, context_.application_timeout, false) != Io::done)
+      co_return kWithheld;
+    take_body();
+  }
+  if (original_ && reads_on()) co_await call_.finish_upload();
+  keeps_copy_ = original_.has_value();
+  Answer answer = std::move(original_).value_or(Answer());
+  answer.head.remove_hop_by_hop();
+  remove_own_fields(answer.head.fields);
+  remove_own_fields(answer.trailers);
+  add_date(answer.head);
+  unmasked_addresses_ = service_.hider.hidden();
+  unmasked_addresses_.insert(unmasked_addresses_.end(), viewer_.also_hidden.begin(),
+                             viewer_.also_hidden.end());
+  report(answer);
+  co_return kWithheld;
+}
+
 void Relay::mask_fields(std::vector<Field>& fields) {
-  std::erase_if(fields,
-                [](const Field& field) { return field.is("Seawall-Status") || field.is(kReplacedField); });
+  remove_own_fields(fields);
   field_masker_.mask(fields);
 }
 
@@ -203,7 +237,7 @@ Task<Relay::Flow> Relay::advance(Instant until) {
     const Duration patience = std::max(context_.application_timeout, is_live_ ? context_.idle_timeout : 0s);
     const Io result = co_await call_.read_more(until, patience, !keeps_copy_ && reply_.status() != 0);
     if (result != Io::done) co_return result == Io::blocked ? Flow::paused : Flow::cut;
-    body_->add(std::exchange(parser.body(), {}), parser.done());
+    take_body();
   }
   if (const std::optional<Head> late = call_.take_late_head(); late && policy_ != nullptr) {
     keeps_copy_ = policy_->on_head(*late, false);
@@ -220,7 +254,7 @@ Task<Relay::Flow> Relay::advance(Instant until) {
                                                                 : step_ == BodyMasker::Step::done;
   if (is_enough) mask_fields(parser.trailers());
   if (!is_enough || field_masker_.is_spoiled()) {
-    warn_of_withholding(service_);
+    co_await withhold();
     co_return Flow::cut;
   }
   if (body_->has_changed()) forget_exact_body(parser.trailers());

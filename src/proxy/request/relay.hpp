@@ -70,6 +70,8 @@ class Relay {
   /// Whether the application may have acted on the request without having all of it.
   [[nodiscard]] bool may_have_run_in_part() const { return call_.has_sent_message(); }
   [[nodiscard]] Outcome outcome() const { return call_.outcome(); }
+  /// If the answer is withheld, the policy's copy is as it came, and may name any of these.
+  [[nodiscard]] std::span<const IpAddress> unmasked_addresses() const { return unmasked_addresses_; }
 
  private:
   enum class Flow : std::uint8_t { goes_on, paused, whole, cut };
@@ -79,6 +81,9 @@ class Relay {
   /// Reads on until the body's length is known, or no more may be held. False if the body was cut.
   Task<bool> read_for_length();
   Head take_head();
+  void take_body();
+  /// The client does not get the answer. Its request has run all the same, so the policy does.
+  Task<Trouble> withhold();
   void mask_fields(std::vector<Field>& fields);
   Instant hold_until();
   bool may_hold_more(Instant began);
@@ -116,6 +121,8 @@ class Relay {
   Policy* policy_ = nullptr;  // until it has heard of the answer's end
   Instant began_ = Clock::now();
   bool keeps_copy_ = false;
+  std::optional<Answer> original_;  // while it may have to be stored unmasked
+  std::vector<IpAddress> unmasked_addresses_;
   Head head_;
   bool is_live_ = false;
   std::optional<BodyMasker> body_;

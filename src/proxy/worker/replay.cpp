@@ -130,7 +130,7 @@ class Replay {
 Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const Sender& sender, Fiber& fiber,
                                     IncomingRequest& request, Reply& reply, const std::string& stored_bytes,
                                     Outcome& outcome) {
-  auto [answer, tail] = decode_stored(stored_bytes);
+  auto [answer, tail, hidden] = decode_stored(stored_bytes);
   {
     HeldBytes held(context, request.address());
     if (!held.grow_to(2 * stored_bytes.size())) co_return Trouble{Refusal::gateway_busy};
@@ -144,7 +144,9 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const 
   // An answer that an operator supplied has no digest of the tail, and this may be another request.
   if (!answer || (request.is_long() && !tail)) co_return Trouble{Refusal::key_answer_withheld};
   outcome = Outcome::of(*answer);
-  const Viewer viewer{sender.uses_tls, request.head(), request.start_of_body(), sender.hidden_at_home};
+  std::erase_if(hidden, [&](const IpAddress& address) { return hider.shows(address); });
+  hidden.insert(hidden.end(), sender.hidden_at_home.begin(), sender.hidden_at_home.end());
+  const Viewer viewer{sender.uses_tls, request.head(), request.start_of_body(), hidden};
   Replay sending(context, hider, viewer, fiber, request, reply, std::move(*answer), stored_bytes.size());
   co_return co_await sending.run();
 }
