@@ -70,6 +70,7 @@ class Dataplane {
 
   /// Attaches to every neighbour's interface, in the driver if it can and otherwise in generic mode. It
   /// replaces an earlier Seawall filter, and leaves alone an interface with some other program.
+  /// Throws Error if it got onto none, though it goes on trying.
   void attach();
   /// Leaves alone an interface that a successor has taken.
   void detach();

@@ -23,8 +23,12 @@ Carrier::Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::functi
       forwarding_(node, dataplane_, std::move(on_arrival)),
       rules_(node, rule_hooks(std::move(on_lease))) {}
 
-void Carrier::attach() {
-  dataplane_.attach();
+void Carrier::attach(bool is_restart) {
+  try {
+    dataplane_.attach();
+  } catch (const Error&) {
+    if (!is_restart) throw;
+  }
   attached_ = true;
   tunnels().ask_for_replies();
 }
@@ -37,7 +41,7 @@ TrafficPass::Hooks Carrier::traffic_pass_hooks(std::function<void()> on_passed,
                 return gate_.announce_until(now) > now ? std::optional(dataplane_.enforced_version())
                                                        : std::nullopt;
               },
-          .attach = [this] { attach(); },
+          .attach = [this] { attach(true); },
           .freeze =
               [this] {
                 frozen_ = true;

@@ -19,7 +19,8 @@ class Carrier {
   Carrier(node::Node& node, flows::ArrivalHandler on_arrival, std::function<void()> on_lease);
 
   /// Puts this filter on the uplinks, in place of any other, and has the gateways reply through this process.
-  void attach();
+  /// A site that restarts outlives the lack of any usable link, as its predecessor did.
+  void attach(bool is_restart);
   /// For passing the traffic to or from this carrier. Once frozen, it takes no more rules and no longer
   /// lease.
   TrafficPass::Hooks traffic_pass_hooks(std::function<void()> on_passed, std::function<void()> on_alone);

@@ -44,7 +44,7 @@ class Site {
         restart_signal_(node_.loop(), SIGUSR2) {
     admission::add_registry(node_);
     carrier_.dataplane().publish(node_);
-    standby_ ? join_traffic_pass(TrafficPass::Part::taker) : carrier_.attach();
+    standby_ ? join_traffic_pass(TrafficPass::Part::taker) : carrier_.attach(false);
     announcer_.on_change([this] {
       std::set<std::string> announced;
       for (const announce::Session& session : announcer_.sessions()) {
@@ -226,7 +226,7 @@ class Site {
     traffic_pass_.reset();
     standby_.reset();
     if (carrier_.is_frozen() || has_rehearsed) return make_way();
-    if (std::exchange(is_successor_, false)) return carrier_.attach();
+    if (std::exchange(is_successor_, false)) return carrier_.attach(true);
     handover_error_ = "the new program failed, or did not catch up; the old one serves on";
     spdlog::error("not restarting: {}", handover_error_);
   }

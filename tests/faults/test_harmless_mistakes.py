@@ -80,8 +80,12 @@ def test_a_restart_beside_another_xdp_program_keeps_the_other_links():
     client = mesh.client_of("a1")
     assert mesh.ctl("restart s1").code == 0
     assert list(mesh.router.routes()) == [1] and client.ask().status == 200
-    sh("ip link set up2 xdp off", "s1")
-    assert until(lambda: len(mesh.router.routes()) == 2, 20)
+
+    sh("ip -force link set up1 xdp object other.o section xdp", "s1")
+    require(until(lambda: not mesh.router.routes(), 10), "the last link was not withdrawn")
+    assert mesh.ctl("restart s1").code == 0
+    sh("ip link set up1 xdp off; ip link set up2 xdp off", "s1")
+    assert until(lambda: len(mesh.router.routes()) == 2, 20) and client.ask().status == 200
 
 
 def test_a_site_that_is_not_ready_restarts_only_if_the_new_program_can_start():

@@ -76,6 +76,7 @@ void Uplinks::attach() {
   for (auto& [name, uplink] : uplinks_) {
     if (!uplink.mode) mend(uplink, {false});
   }
+  if (!uplinks_.empty() && modes().empty()) throw Error("{}", uplinks_.begin()->second.error);
 }
 
 void Uplinks::attach(Uplink& uplink) {
