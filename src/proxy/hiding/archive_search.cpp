@@ -33,6 +33,23 @@ bool ArchiveSearch::step(std::string& part, bool is_last) {
   return true;
 }
 
+// The decoder stays, in case its stream goes on in the next message.
+bool ArchiveSearch::release(std::string& part) {
+  if (entry_) {
+    std::string text;
+    if (!inner_->release(text)) return false;
+    if (!entry_->is_base64 || inner_->has_checksum()) entry_->masker.mask(text, true);
+    if (entry_->masker.has_changed()) return false;
+    entry_->clean_text += text.size();
+  }
+  std::string rest = input_.substr(passed_);
+  passed_ = clean_ = input_.size();
+  drop_used_input();
+  if (pdf_ && !pdf_->step(rest, true)) return false;
+  part += rest;
+  return true;
+}
+
 void ArchiveSearch::leave_out(size_t offset, std::uint64_t length) {
   const std::uint64_t from = dropped_ + input_.size() + offset;
   left_out_.emplace_back(from, from + length);

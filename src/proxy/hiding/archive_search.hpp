@@ -20,6 +20,9 @@ class ArchiveSearch {
   /// Replaces `part` by the bytes that can leave now. False if they hold an address, or cannot be searched.
   /// After the last part, and once it is no longer busy, another body may follow.
   [[nodiscard]] bool step(std::string& part, bool is_last);
+  /// Adds all that it holds to `part`, if that is clean as far as it goes. For the end of a message, behind
+  /// which nothing need follow. It must not be busy.
+  [[nodiscard]] bool release(std::string& part);
   /// No archive is looked for in these bytes. `offset` is within the next part, and they may reach past it.
   void leave_out(size_t offset, std::uint64_t length);
   /// Whether it has unpacked or must hold more than is allowed, after the application has sent that much.

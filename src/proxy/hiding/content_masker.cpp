@@ -153,6 +153,8 @@ bool ContentMasker::search_base64_frames(std::string& part, bool is_last) {
 bool ContentMasker::search_bytes(std::string& part, bool is_last) {
   if (is_framed_) leave_out_compressed(part);
   if (!archives_.step(part, is_last)) return false;
+  const bool ends_message = is_framed_ && unread_ahead_ == 0 && header_ahead_.empty() && !is_busy();
+  if (ends_message && !archives_.release(part)) return false;
   is_last = is_last && !is_busy();
   if (!is_framed_) {
     text_.mask(part, is_last);

@@ -18,6 +18,7 @@ bool PdfStrings::step(std::string& part, bool is_last) {
     open_bytes_ = 1;
     state_ = is_in_array_ ? State::between_pieces : State::hex;
   }
+  if (is_last) end_string();
   masker_.mask(text_, is_last);
   text_.clear();
   part.insert(0, held_);
