@@ -7,7 +7,7 @@ namespace {
 
 constexpr size_t kMostUnsentBytes = size_t{64} << 10;
 /// For an upload that has shown that it needs more than the first 64 KB.
-constexpr std::int32_t kWideWindow = 1 << 20;
+constexpr std::int32_t kShareOfSpareWindow = 4;
 /// About what an exchange takes beside its bodies.
 constexpr size_t kExchangeBytes = size_t{8} << 10;
 /// Whatever is sent may draw two window updates and a ping, by which gRPC measures its path.
@@ -16,10 +16,12 @@ constexpr size_t kBytesForEachFrame = 512;
 
 }  // namespace
 
-void H2Channel::drop_input() {
-  if (received_.empty()) return;
-  nghttp2_session_consume_connection(session(), received_.view().size());
-  received_.consume(received_.view().size());
+// Each takes a part of what is left, so that many uploads still get some.
+void H2Channel::widen() {
+  extra_window_ = link_.spare_window / kShareOfSpareWindow;
+  link_.spare_window -= extra_window_;
+  nghttp2_session_set_local_window_size(session(), NGHTTP2_FLAG_NONE, id_,
+                                        NGHTTP2_INITIAL_WINDOW_SIZE + extra_window_);
 }
 
 void H2Channel::on_data(std::string_view bytes) {
@@ -31,6 +33,7 @@ void H2Channel::on_data(std::string_view bytes) {
 
 void H2Channel::on_end_received() {
   has_received_end_ = true;
+  if (is_read()) return_window();
   sleeper_.wake_soon();
 }
 
@@ -48,13 +51,10 @@ Io H2Channel::read(std::span<char> into, size_t& count) {
   count = bytes.copy(into.data(), into.size());
   if (count == 0) return has_received_end_ ? Io::closed : Io::blocked;
   received_.consume(count);
-  if (has_received_end_) {
-    nghttp2_session_consume_connection(session(), count);
-  } else {
-    if (received_bytes_ >= NGHTTP2_INITIAL_WINDOW_SIZE / 2 && std::exchange(may_widen_, false))
-      nghttp2_session_set_local_window_size(session(), NGHTTP2_FLAG_NONE, id_, kWideWindow);
-    nghttp2_session_consume(session(), id_, count);
-  }
+  if (is_read()) return_window();
+  if (has_received_end_) return Io::done;
+  if (received_bytes_ >= NGHTTP2_INITIAL_WINDOW_SIZE / 2 && std::exchange(may_widen_, false)) widen();
+  nghttp2_session_consume_stream(session(), id_, count);
   if (nghttp2_session_want_write(session()) != 0) link_.writer.wake_soon();
   return Io::done;
 }

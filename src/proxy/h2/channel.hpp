@@ -17,6 +17,8 @@ struct H2Link {
   FrameBudget budget;
   /// Counts the times that the client's TCP took something while more was waiting.
   std::uint32_t progress = 0;
+  /// By which its streams' windows may yet be widened. Those windows alone bound what it holds of uploads.
+  std::int32_t spare_window = 4 << 20;
   /// A request waits to hear that the client has the refusals before it.
   bool awaits_refusals = false;
 };
@@ -25,7 +27,7 @@ class H2Channel final : public Transport {
  public:
   H2Channel(Poller& poller, H2Link& link, std::int32_t id, Wakeups::Sleeper& sleeper)
       : Transport(poller), link_(link), sleeper_(sleeper), id_(id) {}
-  ~H2Channel() override { drop_input(); }
+  ~H2Channel() override { return_window(); }
 
   // For the session's handler.
   void on_field(size_t bytes) { field_bytes_ += bytes; }
@@ -39,7 +41,6 @@ class H2Channel final : public Transport {
   /// could carry out a request that its client then breaks off.
   void expect_length(std::uint64_t length) { length_ = length; }
   Io read(std::span<char> into, size_t& count) override;
-  void drop_input();
   /// Whether the request has ended, and all of it has been read.
   [[nodiscard]] bool is_read() const { return has_received_end_ && received_.empty(); }
   [[nodiscard]] bool has_received_end() const { return has_received_end_; }
@@ -74,6 +75,8 @@ class H2Channel final : public Transport {
  private:
   [[nodiscard]] nghttp2_session* session() const { return link_.session->get(); }
   void resume();
+  void widen();
+  void return_window() { link_.spare_window += std::exchange(extra_window_, 0); }
 
   H2Link& link_;
   Wakeups::Sleeper& sleeper_;
@@ -86,6 +89,7 @@ class H2Channel final : public Transport {
   size_t field_bytes_ = 0;
   size_t refused_bytes_ = 0;  // by the last write(), whose caller holds them
   std::uint32_t seen_progress_ = 0;
+  std::int32_t extra_window_ = 0;
   bool has_received_end_ = false;
   bool is_deferred_ = false;
   bool is_shut_ = false;

@@ -24,6 +24,8 @@ constexpr int kSweepsForEachFrame = 4;
 constexpr Duration kStall = 500ms;
 /// DATA of this size is free even for a stream that has ended, since it may have been on its way.
 constexpr size_t kFullFrameBytes = 1024;
+/// A head costs a frame for each whole table that it refers to.
+constexpr std::ptrdiff_t kTableBytes = NGHTTP2_DEFAULT_HEADER_TABLE_SIZE;
 
 }  // namespace
 
@@ -36,6 +38,7 @@ H2Connection::H2Connection(Context& context, std::shared_ptr<Service>& service, 
       is_exempt_(is_exempt) {
   if (inherited == nullptr) return;
   waiting_ = inherited->waiting();
+  table_ = HeaderTable(inherited->header_table());
   if (inherited->has_held_since_ns()) held_since_ = Instant(Duration(inherited->held_since_ns()));
   idle_since_ -= inherited->idle_ms() * 1ms;
   if (!inherited->is_greeted()) return;
@@ -55,13 +58,11 @@ H2Connection::H2Connection(Context& context, std::shared_ptr<Service>& service, 
 
 void H2Connection::park(parked::Http2& state) {
   state.set_waiting(waiting_);
+  state.set_header_table(table_.pack());
   if (held_since_ != Fiber::kNever) state.set_held_since_ns(held_since_.time_since_epoch() / 1ns);
   state.set_idle_ms(streams_.empty() ? (Clock::now() - idle_since_) / 1ms : 0);
   if (!is_greeted_) return;
-  for (const auto& stream : streams_) {
-    stream->reset(NGHTTP2_INTERNAL_ERROR);
-    stream->channel().drop_input();
-  }
+  for (const auto& stream : streams_) stream->reset(NGHTTP2_INTERNAL_ERROR);
   std::ignore = session().send(unsent_.for_appending());
   const DormantSession dormant = DormantSession::of(session(), last_stream_);
   state.set_is_greeted(true);
@@ -135,6 +136,7 @@ std::optional<Ending> H2Connection::advance(bool is_sweep) {
   if (link_.session && is_greeted_ && stage_ < Stage::closed && is_all_sent()) {
     dormant_ = DormantSession::of(*link_.session, last_stream_);
     link_.session.reset();
+    table_.pack();
     streams_.shrink_to_fit();
     context_.sockets.rest(link_.client);
   }
@@ -147,7 +149,7 @@ void H2Connection::receive() {
     if (client.was_reset()) fail(Ending::broken);
     return;
   }
-  if (!is_held_ && !waiting_.empty()) feed(std::exchange(waiting_, {}));
+  if (!is_held_ && !waiting_.empty()) feed(std::exchange(waiting_, {}), true);
   for (bool may_read = true; stage_ < Stage::stopped;) {
     const size_t used = feed(client.input.view());
     client.input.consume(used);
@@ -166,7 +168,7 @@ void H2Connection::receive() {
   if (!is_held_) held_since_ = Fiber::kNever;
 }
 
-size_t H2Connection::feed(std::string_view input) {
+size_t H2Connection::feed(std::string_view input, bool is_spelt_out) {
   std::string_view rest = input;
   if (!has_preface_) {
     if (is_held_ && !rest.empty()) held_since_ = std::min(held_since_, Clock::now());
@@ -176,11 +178,13 @@ size_t H2Connection::feed(std::string_view input) {
     if (!session().receive(rest.substr(0, NGHTTP2_CLIENT_MAGIC_LEN))) fail(Ending::broken);
     rest.remove_prefix(NGHTTP2_CLIENT_MAGIC_LEN);
   }
-  while (stage_ < Stage::stopped) {
-    const std::optional<FrameRun> run = first_frames(rest);
+  while (stage_ < Stage::stopped && waiting_.size() <= kMostWaitingBytes) {
+    std::optional<FrameRun> run = first_frames(rest);
     if (!run) stop(Ending::flooding);
     if (!run || run->bytes.empty()) break;
     rest.remove_prefix(run->bytes.size());
+    std::string head;
+    if (run->type == NGHTTP2_HEADERS && !is_spelt_out) run->bytes = head = spell_out(*run);
     if (must_wait(*run)) {
       held_since_ = std::min(held_since_, Clock::now());
       waiting_ += run->bytes;
@@ -189,7 +193,6 @@ size_t H2Connection::feed(std::string_view input) {
     if (run->type != NGHTTP2_DATA || run->bytes.size() < kFullFrameBytes) link_.budget.spend(run->frames);
     if (run->type == NGHTTP2_HEADERS && !is_greeted_)
       link_.budget.spend(static_cast<int>(run->bytes.size() / kFullFrameBytes));
-    excess_bytes_ = 0;
     if (!session().receive(run->bytes)) fail(Ending::flooding);
     if (run->type == NGHTTP2_HEADERS && run->stream % 2 == 1)
       last_stream_ = std::max(last_stream_, run->stream);
@@ -198,7 +201,21 @@ size_t H2Connection::feed(std::string_view input) {
   return input.size() - rest.size();
 }
 
-// Without an HPACK table, no frame of one stream depends on those of another.
+std::string H2Connection::spell_out(const FrameRun& head) {
+  std::string frames;
+  const nghttp2_error_code error = table_.spell_out(head, frames);
+  if (error == NGHTTP2_ENHANCE_YOUR_CALM) {
+    fail(Ending::flooding);
+  } else if (error != NGHTTP2_NO_ERROR) {
+    nghttp2_session_terminate_session(session().get(), error);
+  }
+  // Huffman's code saves less than half.
+  link_.budget.spend(
+      std::max(static_cast<int>((std::ssize(frames) - 2 * std::ssize(head.bytes)) / kTableBytes), 0));
+  return frames;
+}
+
+// Once heads are spelt out, no frame of one stream depends on those of another.
 bool H2Connection::must_wait(const FrameRun& run) const {
   return is_held_ && is_greeted_ && stage_ < Stage::closed &&
          (run.stream > last_stream_ || (run.type == NGHTTP2_GOAWAY && !waiting_.empty()));
@@ -221,14 +238,13 @@ void H2Connection::on_begin_fields(std::int32_t id) {
 }
 
 void H2Connection::on_field(std::int32_t id, std::string_view name, std::string_view value) {
-  H2Stream* stream = find(id);
-  if (stream == nullptr || !stream->request().add_field(name, value))
-    excess_bytes_ += name.size() + value.size();
+  if (H2Stream* stream = find(id)) stream->request().add_field(name, value);
 }
 
 void H2Connection::on_data(std::int32_t id, std::string_view bytes) {
+  nghttp2_session_consume_connection(link_.session->get(), bytes.size());
   H2Stream* stream = find(id);
-  if (stream == nullptr) return void(nghttp2_session_consume_connection(link_.session->get(), bytes.size()));
+  if (stream == nullptr) return;
   stream->channel().on_data(bytes);
   if (bytes.size() + kFrameHeaderBytes < kFullFrameBytes) link_.budget.earn(1);
 }
@@ -408,12 +424,12 @@ void H2Connection::ping(std::uint64_t number) {
   nghttp2_submit_ping(session().get(), NGHTTP2_FLAG_NONE, payload.data());
 }
 
-// TCP's acknowledgement raises no event, and beside a download it never covers all.
+// TCP's acknowledgement raises no event. A PING would overtake heads that nghttp2 has yet to frame.
 void H2Connection::ask_after_refusals() {
   StreamOrder::Past& past = order_.past;
-  if (!link_.awaits_refusals || !unsent_.empty() || stage_ == Stage::failed) return;
+  if (!link_.awaits_refusals || framed_refusals_ != past.refusals || stage_ == Stage::failed) return;
   link_.awaits_refusals = false;
-  if (link_.client.is_acknowledged()) {
+  if (std::cmp_greater_equal(sent_after_refusals_, link_.client.unacknowledged_bytes())) {
     past.heard_refusals = past.refusals;
     order_.wake_first();
   } else if (std::exchange(pinged_refusals_, past.refusals) != past.refusals) {
@@ -422,16 +438,27 @@ void H2Connection::ask_after_refusals() {
   }
 }
 
+void H2Connection::note_framed_refusals() {
+  if (framed_refusals_ == order_.past.refusals ||
+      (link_.session && nghttp2_session_get_outbound_queue_size(link_.session->get()) > 0))
+    return;
+  framed_refusals_ = order_.past.refusals;
+  sent_after_refusals_ = -std::ssize(unsent_.view());
+}
+
 void H2Connection::send() {
   while (stage_ != Stage::failed) {
     if (unsent_.empty() && link_.session) {
       if (!link_.session->send(unsent_.for_appending(), kBytesPerWrite)) return fail(Ending::broken);
       if (!unsent_.empty()) last_taken_ = Clock::now();
     }
+    note_framed_refusals();
     std::string_view rest = unsent_.view();
     if (rest.empty()) return;
     const Io result = link_.client.try_send(rest);
-    unsent_.consume(unsent_.view().size() - rest.size());
+    const std::ptrdiff_t sent = std::ssize(unsent_.view()) - std::ssize(rest);
+    unsent_.consume(sent);
+    sent_after_refusals_ += sent;
     if (result == Io::blocked) return;
     if (result != Io::done) return fail(Ending::broken);
     ++link_.progress;

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "proxy/h2/dormant.hpp"
-#include "proxy/h2/frames.hpp"
+#include "proxy/h2/header_table.hpp"
 #include "proxy/h2/stream.hpp"
 #include "proxy/http/parser.hpp"
 #include "proxy/worker/seat.hpp"
@@ -56,7 +56,6 @@ class H2Connection final : H2Session::Handler {
 
   void on_begin_fields(std::int32_t id) override;
   void on_field(std::int32_t id, std::string_view name, std::string_view value) override;
-  [[nodiscard]] bool wants_fields() const override { return excess_bytes_ <= 4 * kMaxHeadBytes; }
   void on_data(std::int32_t id, std::string_view bytes) override;
   void on_frame(const nghttp2_frame& frame) override;
   void on_frame_sent(const nghttp2_frame& frame) override;
@@ -69,7 +68,9 @@ class H2Connection final : H2Session::Handler {
   [[nodiscard]] H2Stream* find(std::int32_t id) const;
   void receive();
   /// Returns how many bytes it has used.
-  size_t feed(std::string_view input);
+  size_t feed(std::string_view input, bool is_spelt_out = false);
+  /// Empty if the head ends the connection.
+  std::string spell_out(const FrameRun& head);
   [[nodiscard]] bool must_wait(const FrameRun& run) const;
   void settle_budget();
   void start_streams();
@@ -82,6 +83,7 @@ class H2Connection final : H2Session::Handler {
   void close(std::uint32_t error);
   void ping(std::uint64_t number);
   void ask_after_refusals();
+  void note_framed_refusals();
   void send();
   [[nodiscard]] bool is_all_sent() const;
 
@@ -90,18 +92,20 @@ class H2Connection final : H2Session::Handler {
   const IpAddress& address_;
   H2Link link_;
   std::optional<DormantSession> dormant_;  // from the first time that it was idle
+  HeaderTable table_;
   StreamOrder order_;
   std::vector<std::unique_ptr<H2Stream>> streams_;  // by id
   InputBuffer unsent_;
-  std::string waiting_;             // frames of streams that came while it was held
+  std::string waiting_;             // frames of streams that came while it was held, spelt out
   std::optional<Arrival> arrival_;  // of a frame that has begun
   Instant idle_since_ = Clock::now();
   Instant stage_since_ = idle_since_;
   Instant last_taken_;  // by the client's TCP, while more waits
   Instant held_since_ = Fiber::kNever;
   size_t unacknowledged_ = 0;
-  size_t excess_bytes_ = 0;  // of the fields that are arriving, beyond the limits
+  std::int64_t sent_after_refusals_ = 0;  // bytes; below 0 while the framed refusals are unsent
   std::int32_t last_stream_ = 0;
+  std::uint32_t framed_refusals_ = 0;
   std::uint32_t pinged_refusals_ = 0;
   std::uint8_t sweeps_ = 0;
   Stage stage_ = Stage::serving;

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::string_view_literals;
 
-/// As much as a socket's buffer may hold.
+/// As much as a socket's buffer may hold. It opens again as DATA arrives, so no stream can starve another.
 constexpr std::int32_t kReceiveWindow = 4 << 20;
 constexpr std::int32_t kFirstWindow = NGHTTP2_INITIAL_CONNECTION_WINDOW_SIZE;
 
@@ -34,10 +34,7 @@ class Rehearsal final : public H2Session::Handler {
   }
 
   void say(std::uint8_t type, std::uint8_t flags, std::int32_t stream, std::string_view payload) {
-    std::array<std::uint8_t, kFrameHeaderBytes> header{0, 0, static_cast<std::uint8_t>(payload.size()), type,
-                                                       flags};
-    boost::endian::store_big_u32(&header[5], stream);
-    say(as_text(header));
+    say(FrameHeader{payload.size(), type, flags, stream}.text());
     say(payload);
   }
   void say(std::string_view bytes) {

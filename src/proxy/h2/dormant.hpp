@@ -1,5 +1,5 @@
-// A server's session takes 26 KB, so an idle connection keeps none. With no stream open and no HPACK table,
-// these few numbers are all of its state. They also cross a hand-over.
+// A server's session takes 26 KB, so an idle connection keeps none. With no stream open, these few numbers
+// and the HeaderTable are all of its state. They also cross a hand-over.
 //
 // nghttp2 cannot be given a state. So a new session is led through a short, made-up conversation that ends in
 // the same one.

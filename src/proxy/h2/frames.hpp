@@ -3,11 +3,25 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 namespace seawall::proxy {
 
 constexpr size_t kFrameHeaderBytes = 9;
+/// As in nghttp2.
+constexpr int kMostFramesOfHead = 9;
+
+struct FrameHeader {
+  /// `bytes` must begin with all of one.
+  static FrameHeader read(std::string_view bytes);
+  [[nodiscard]] std::string text() const;
+
+  size_t length = 0;
+  std::uint8_t type = 0;
+  std::uint8_t flags = 0;
+  std::int32_t stream = 0;
+};
 
 /// One frame, or HEADERS with its CONTINUATIONs.
 struct FrameRun {

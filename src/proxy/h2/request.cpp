@@ -26,12 +26,12 @@ H2Request::H2Request(Context& context, Fiber& fiber, const IpAddress& address, H
   head_.fields.reserve(16);
 }
 
-bool H2Request::add_field(std::string_view name, std::string_view value) {
+void H2Request::add_field(std::string_view name, std::string_view value) {
   std::vector<Field>& fields = has_head_ ? trailers_ : head_.fields;
   field_bytes_ += name.size() + value.size() + sizeof ": \r";
   if (field_bytes_ > kMaxHeadBytes || fields.size() == kMaxFields) {
     fault_ = Refusal::head_too_large;
-    return false;
+    return;
   }
   channel_.on_field(sizeof(Field) + name.size() + value.size());
   value = trimmed(value);
@@ -51,7 +51,6 @@ bool H2Request::add_field(std::string_view name, std::string_view value) {
   } else if (!name.starts_with(':')) {
     fields.push_back({std::string(name), std::string(value)});
   }
-  return true;
 }
 
 void H2Request::end_head(bool has_body) {

@@ -13,8 +13,8 @@ class H2Request final : public IncomingRequest {
   H2Request(Context& context, Fiber& fiber, const IpAddress& address, H2Link& link, StreamOrder& order,
             StreamOrder::Place& place, H2Channel& channel, Stream& stream);
 
-  /// Of the head, or after that of the trailers. False if it is past the limits.
-  bool add_field(std::string_view name, std::string_view value);
+  /// Of the head, or after that of the trailers.
+  void add_field(std::string_view name, std::string_view value);
   void end_head(bool has_body);
   [[nodiscard]] bool has_head() const { return has_head_; }
 

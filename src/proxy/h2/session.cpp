@@ -28,7 +28,7 @@ const nghttp2_session_callbacks* callbacks() {
                  const std::uint8_t* value, size_t value_size, std::uint8_t, void* user) {
           handler_of(user).on_field(frame->hd.stream_id, as_text({name, name_size}),
                                     as_text({value, value_size}));
-          return handler_of(user).wants_fields() ? 0 : int{NGHTTP2_ERR_CALLBACK_FAILURE};
+          return 0;
         });
     // Without this, nghttp2 may leave such a field out and pass the rest on.
     nghttp2_session_callbacks_set_on_invalid_header_callback(

@@ -29,8 +29,6 @@ class H2Session {
     virtual void on_begin_fields(std::int32_t /*stream*/) {}
     /// nghttp2 has checked both. Pseudo-headers come first.
     virtual void on_field(std::int32_t stream, std::string_view name, std::string_view value) = 0;
-    /// Asked after each field. False ends the session, since a few bytes can stand for megabytes of them.
-    [[nodiscard]] virtual bool wants_fields() const { return true; }
     virtual void on_data(std::int32_t stream, std::string_view bytes) = 0;
     /// A whole and valid frame, after its fields or data.
     virtual void on_frame(const nghttp2_frame& frame) = 0;
