@@ -100,6 +100,7 @@ class Stream {
   [[nodiscard]] bool refused_request() const { return transport_->refused_request(); }
   void ask_to_confirm_head() { transport_->ask_to_confirm_head(); }
   [[nodiscard]] bool confirmed_head() const { return transport_->confirmed_head(); }
+  bool withdraw_request() { return transport_->withdraw_request(); }
 
   [[nodiscard]] bool uses_tls() const { return tls_ != nullptr; }
   /// Null unless the peer is a client that has shown a certificate.

@@ -91,6 +91,8 @@ class Transport : protected Poller::Listener {
   /// Asks such a peer to confirm the head of the request that is written next, ahead of its body.
   virtual void ask_to_confirm_head() {}
   [[nodiscard]] virtual bool confirmed_head() const { return false; }
+  /// Ends any open request to such a peer. False if only closing the connection can do that.
+  virtual bool withdraw_request() { return false; }
 
  protected:
   explicit Transport(Poller& poller) : poller_(poller) {}

@@ -304,7 +304,7 @@ Task<Next> Exchange::forward() {
       ticket_->leave_key_unused(status_);
     is_delivered = trouble && relay.delivered_request();
   }
-  lease->count_outcome(!result_.is_success());
+  if (status_ != 0 || !trouble || trouble->refusal) lease->count_outcome(!result_.is_success());
   if (trouble && status_ == 0 && lease->stream().refused_request()) {
     lease.reset();
     co_return co_await take_back();

@@ -63,6 +63,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
   context.sockets.watch(lease.stream(), SocketMemory::Peer::application, source_of(request.address()),
                         request.route());
   call_.on_answer = [this](Instant now, bool had_body) { return lease_.on_answer(now, had_body); };
+  call_.on_accepted = [this](Instant until) { lease_.keep_open(context_.lingering, until); };
   call_.on_reusable = [this](Instant answered, std::optional<Duration> idle_timeout) {
     context_.sockets.forget(lease_.stream());
     has_given_back_ = true;

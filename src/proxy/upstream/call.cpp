@@ -18,6 +18,9 @@ constexpr Duration kStall = 1s;
 constexpr Duration kPatienceAfterClose = 5s;
 /// A server may leave more of a body than this in its socket while it works on the start.
 constexpr size_t kOneRead = size_t{16} << 10;
+/// For a handler to fetch a body of one read after it has answered. Few clients close an idle connection
+/// sooner.
+constexpr Duration kTimeForOneRead = 10s;
 /// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
 constexpr size_t kMostBodyForReuse = size_t{64} << 10;
 
@@ -66,6 +69,7 @@ Call::Call(Context& context, const Service& service, Fiber& fiber, Stream& appli
       application_(application),
       request_(request),
       has_key_(service.keys.has_key(request.head())),
+      may_cancel_(service.application_http2 && !has_key_ && rpc_of(request.head()) != Rpc::none),
       framing_(request.framing()),
       expects_continue_(expects_continue),
       answer_(Parser::for_answer(request.head().method, sender_of(application))) {
@@ -169,7 +173,18 @@ void Call::on_final_head() {
   const bool ends_cleanly = head.status >= 200 && head.status < 500 && !asks_for_websocket(request_.head()) &&
                             !risks_body && !may_have_stray_body(request_.head(), head);
   may_reuse_ = may_keep && (ends_cleanly || application_.translates_to_http2());
+  if (on_accepted && had_body && head.status < 300 && application_.translates_to_http2() && !is_grpc(head))
+    on_accepted(answered_ + std::max(may_read_on() ? context_.application_timeout : 0s, kTimeForOneRead));
   if (sent_whole_) choose_ending();
+}
+
+bool Call::may_read_on() const {
+  return final_status_ == 202 || (final_status_ < 300 && request_.start_of_body().size() > kOneRead);
+}
+
+// One that is whole keeps its turn and its permit until it is confirmed.
+bool Call::is_cancelled() const {
+  return may_cancel_ && (has_continued_ || !sent_whole_) && request_.is_abandoned();
 }
 
 // An application that has accepted a request may still be reading it, which a reset would spoil. Otherwise
@@ -178,9 +193,7 @@ void Call::on_final_head() {
 void Call::choose_ending() {
   if (final_status_ < 300 && (final_status_ == 101 || !is_delivered()))
     return application_.reset_on_close(false);
-  const bool may_read_on =
-      final_status_ == 202 || (final_status_ < 300 && request_.start_of_body().size() > kOneRead);
-  if (!may_read_on && (!is_delivered() || answer_.keeps_alive())) return;
+  if (!may_read_on() && (!is_delivered() || answer_.keeps_alive())) return;
   const bool is_free = application_.pipe() != nullptr || (may_reuse_ && answer_.keeps_alive());
   if (is_free || context_.spent_ports.spend(context_.conditions.workers(), Clock::now()))
     application_.reset_on_close(false);
@@ -252,6 +265,7 @@ Task<std::optional<Trouble>> Call::read_head() {
     }
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
+    if (is_cancelled()) co_return Trouble{std::nullopt, Ending::broken};
     if (awaits_acknowledgement() && next_look < (on_silence ? silent_at : deadline)) {
       co_await watch_delivery(next_look);
     } else if (on_silence && silent_at < deadline) {

@@ -19,7 +19,8 @@ class Call {
   Call(Context& context, const Service& service, Fiber& fiber, Stream& application, IncomingRequest& request,
        bool expects_continue = false);
 
-  /// Reads the answer's next head, which may be an interim one.
+  /// Reads the answer's next head, which may be an interim one. A call without a key ends when its client
+  /// cancels it. Any other request is heard out, since its application would work on.
   Task<std::optional<Trouble>> read_head();
   /// Adds to the answer's body, or completes it. `blocked` if nothing came by `until`, and `failed` if the
   /// answer was cut or nothing moved for as long as `patience`. With `for_client`, its reset is a failure
@@ -59,6 +60,8 @@ class Call {
   std::function<void()> on_uploaded;
   /// Called at the answer's final head, with its time. Returns whether the connection may be kept.
   std::function<bool(Instant, bool had_body)> on_answer;
+  /// Called at a success over HTTP/2, with the time until which its handler may still be reading the body.
+  std::function<void(Instant)> on_accepted;
   /// Called as soon as the exchange is over and has left the connection clean, with the time of the answer's
   /// head and the idle timeout that it announced. The call no longer touches the stream.
   std::function<void(Instant, std::optional<Duration>)> on_reusable;
@@ -68,6 +71,8 @@ class Call {
   [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
   void on_application_gave_up();
   [[nodiscard]] bool is_body_safe_to_leave() const;
+  [[nodiscard]] bool may_read_on() const;
+  [[nodiscard]] bool is_cancelled() const;
   void report_placed();
   /// Whether an acknowledgement would call on_delivered or on_placed.
   [[nodiscard]] bool awaits_acknowledgement() const;
@@ -84,6 +89,7 @@ class Call {
   IncomingRequest& request_;
 
   bool has_key_;
+  bool may_cancel_;
   Framing framing_;
   std::string outgoing_;
   std::string_view unsent_;  // the end of outgoing_

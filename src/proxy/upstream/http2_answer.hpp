@@ -17,6 +17,7 @@ class Http2Answer {
   void add_data(std::string_view data, std::string& out);
   void end(std::string& out);
 
+  [[nodiscard]] bool has_final_head() const { return framing_.has_value(); }
   [[nodiscard]] bool has_ended() const { return has_ended_; }
 
  private:

@@ -17,6 +17,8 @@ constexpr std::uint32_t kWindowBytes = 256 << 10;
 /// The window does not bound heads.
 constexpr size_t kMostTextBytes = size_t{8} * kWindowBytes;
 constexpr size_t kBytesPerWrite = size_t{64} << 10;
+/// Enough to get past a whole window.
+constexpr int kMostReadsForEvent = 32;
 /// With the frames' headers, the PING and TLS, this much fits the smallest packet of IPv6.
 constexpr size_t kOnePacketBytes = 1100;
 
@@ -161,9 +163,31 @@ Io Http2Transport::fetch() {
   const std::string_view bytes = wire_.input.view();
   if (!session_.receive(bytes) || text_.view().size() > kMostTextBytes) ending_ = Io::failed;
   wire_.input.consume(bytes.size());
-  if (std::exchange(stream_.owes_continue, false) && !stream_.has_answer && !stream_.is_closed)
+  if (std::exchange(stream_.owes_continue, false) && !stream_.answer.has_final_head() && !stream_.is_closed)
     text_.append("HTTP/1.1 100 Continue\r\n\r\n");
   return Io::done;
+}
+
+// A server's PINGs need answers also while nobody reads, as when the client pauses. A write that is under way
+// sees to that itself, and only its caller may decide that it goes on.
+void Http2Transport::on_part_ready() {
+  if (has_settings_ && taken_bytes_ == 0) {
+    for (int reads = 0; reads < kMostReadsForEvent && fetch() == Io::done;) ++reads;
+    flush();
+  }
+  wake();
+}
+
+// A request that was given up on its way must not arrive later, which only the connection's reset ensures.
+bool Http2Transport::withdraw_request() {
+  if (is_shut_down_ || ending_ != Io::done) return false;
+  if (!stream_.is_closed) {
+    const size_t on_the_way = unacknowledged_bytes();
+    if (on_the_way > 0 && (stream_.is_sent || on_the_way >= stream_.sent_bytes)) return false;
+    nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, stream_.id, NGHTTP2_CANCEL);
+  }
+  taken_bytes_ = 0;
+  return flush() == Io::done;
 }
 
 bool Http2Transport::takes_requests() const {

@@ -41,6 +41,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
   [[nodiscard]] bool refused_request() const override { return stream_.is_refused; }
   void ask_to_confirm_head() override { pings_next_head_ = true; }
   [[nodiscard]] bool confirmed_head() const override { return stream_.is_head_confirmed; }
+  bool withdraw_request() override;
 
  private:
   /// One request and its answer.
@@ -65,7 +66,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
 
   Http2Transport(Poller& poller, std::unique_ptr<Transport> socket, TlsSession tls);
 
-  void on_part_ready() override { wake(); }
+  void on_part_ready() override;
   void on_field(std::int32_t stream, std::string_view name, std::string_view value) override;
   void on_data(std::int32_t stream, std::string_view bytes) override;
   void on_frame(const nghttp2_frame& frame) override;

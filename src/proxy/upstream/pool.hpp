@@ -24,6 +24,7 @@
 #include "proxy/io/stream.hpp"
 #include "proxy/tls/resumption.hpp"
 #include "proxy/upstream/failure_rate.hpp"
+#include "proxy/upstream/lingering.hpp"
 #include "proxy/worker.pb.h"
 #include "proxy/worker/body_reuse.hpp"
 
@@ -42,7 +43,7 @@ Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint 
 class Pool {
   struct Member;
   struct Link {
-    std::unique_ptr<Stream> stream;
+    std::unique_ptr<Stream, Lingering::Closer> stream;
     Instant opened;
     Instant taken;
     bool is_reused = false;
@@ -68,6 +69,10 @@ class Pool {
     /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
     /// Keep-Alive field says, if anything.
     void give_back(Instant answered, std::optional<Duration> idle_timeout);
+    /// Whenever the pool is done with the connection, it stays open until then.
+    void keep_open(Lingering& lingering, Instant until) {
+      link_.stream.get_deleter().put_off(lingering, until);
+    }
     void count_outcome(bool has_failed) { member_.failures.count(has_failed); }
 
    private:

@@ -66,6 +66,7 @@ struct Context {
   Poller poller{};
   Alarms alarms;
   Wakeups wakeups;
+  Lingering lingering;
   Abandoned abandoned;
   SpentPorts spent_ports;
   detour::Pipes pipes{secret_number()};

@@ -305,6 +305,7 @@ void Server::sweep(Instant now) {
   newly_banned_.clear();
   newly_evicted_.clear();
   context_.abandoned.sweep();
+  context_.lingering.sweep(now);
   context_.sockets.measure();
   context_.frame_budgets.sweep(now);
   context_.pacer.sweep(now);
@@ -315,7 +316,7 @@ void Server::sweep(Instant now) {
   }
   context_.access_log.flush();
   request_turn();
-  if (is_busy) sweeper_.set(now + kSweepPeriod);
+  if (is_busy || !context_.lingering.empty()) sweeper_.set(now + kSweepPeriod);
   handlers_.on_sweep(now);
 }
 

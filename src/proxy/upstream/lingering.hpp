@@ -1,0 +1,42 @@
+// HTTP/2 connections to applications that take no more requests, and must not close yet.
+//
+// A handler may accept a request first, and read its body afterwards. If the connection closes meanwhile, its
+// server discards what the handler has not read. No frame says when that danger is over.
+#pragma once
+
+#include <map>
+
+#include "proxy/io/stream.hpp"
+
+namespace seawall::proxy {
+
+class Lingering {
+ public:
+  /// A deleter whose work can be put off.
+  class Closer {
+   public:
+    Closer() = default;
+    Closer(std::default_delete<Stream> /*plain*/) {}  // NOLINT(google-explicit-constructor)
+    void operator()(Stream* stream) const;
+    void put_off(Lingering& lingering, Instant until) {
+      lingering_ = &lingering;
+      until_ = std::max(until_, until);
+    }
+
+   private:
+    Lingering* lingering_ = nullptr;
+    Instant until_;
+  };
+
+  Lingering();
+
+  /// Call it a few times a second.
+  void sweep(Instant now);
+  [[nodiscard]] bool empty() const { return streams_.empty(); }
+
+ private:
+  size_t most_;
+  std::multimap<Instant, std::unique_ptr<Stream>> streams_;  // by the time of their close
+};
+
+}  // namespace seawall::proxy
