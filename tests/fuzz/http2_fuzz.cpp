@@ -10,6 +10,7 @@
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/parked.pb.h"
 #include "tests/proxy_support/h2_peer.hpp"
+#include "tests/proxy_support/stand_ins.hpp"
 
 namespace {
 
@@ -63,29 +64,6 @@ std::string next_frames(FuzzedDataProvider& input, std::int32_t& last_stream) {
   }
 }
 
-class MemoryTransport final : public Transport {
- public:
-  explicit MemoryTransport(Poller& poller) : Transport(poller) {}
-
-  Io read(std::span<char>, size_t& count) override {
-    count = 0;
-    return Io::blocked;
-  }
-  Io write(std::string_view bytes, size_t& count) override {
-    count = is_full ? 0 : bytes.size();
-    return is_full ? Io::blocked : Io::done;
-  }
-  void shutdown() override {}
-  void reset_on_close(bool) override {}
-  void abort() override {}
-  [[nodiscard]] bool was_reset() const override { return false; }
-  [[nodiscard]] bool is_closing() const override { return false; }
-  [[nodiscard]] size_t unacknowledged_bytes() const override { return is_full ? 1 : 0; }
-  [[nodiscard]] Duration round_trip() const override { return {}; }
-
-  bool is_full = false;
-};
-
 /// Refuses or replays, so that no application is needed.
 class Judge final : public Admitter {
  public:
@@ -95,19 +73,9 @@ class Judge final : public Admitter {
   std::unique_ptr<Ticket> claim_early(std::string_view, Keyed) override { return new_ticket(); }
 
  private:
-  class Case final : public Ticket {
+  class Case final : public IdleTicket {
    public:
-    explicit Case(Judge& judge) : Ticket(judge.decided), judge_(judge) {}
-    void mark_sent(const Endpoint&) override {}
-    void report_uploaded() override {}
-    void report_silence(const std::optional<Endpoint>&) override {}
-    void leave_key_unused(int) override {}
-    void report_delivered(Instant) override {}
-    void report_continued() override {}
-    void report_received() override {}
-    [[nodiscard]] bool is_known_read() const override { return false; }
-    std::function<void(bool)> report_watched() override { return {}; }
-    void report_answered(int, std::optional<std::string>) override {}
+    explicit Case(Judge& judge) : IdleTicket(judge.decided), judge_(judge) {}
 
    private:
     void consider(Query query) override { decide(judge_.rule(*query.head)); }
