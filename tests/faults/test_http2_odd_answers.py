@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from rig.http2 import http2_mesh, node, node_mesh, ran
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
 IN_ONE_PACKET = r"""
@@ -70,14 +69,11 @@ def test_an_upload_that_is_broken_off_spares_the_body_before_it():
     assert until(ran, 15) == ["60000"]
 
 
-@pytest.mark.open_bug("connections to applications do not cross a restart")
 def test_a_restart_spares_a_body_that_was_accepted_and_is_still_unread():
     mesh = node_mesh(ACCEPTS_EARLY)
     require(mesh.ask("/202/10", "batch", body=bytes(60_000)).status == 202, "it was not accepted")
     mesh.must("restart a1")
-    stored = until(ran, 20)
-    with excused_if(len(stored) <= 1):
-        assert stored == ["60000"]
+    assert until(ran, 20) == ["60000"]
 
 
 HINTS = """

@@ -22,6 +22,11 @@ Inheritance::Inheritance(node::Node& node, Supervisor& supervisor, flows::Gatewa
   spdlog::info("taking over {} connections", legacy->connections.size());
   std::string& flows = *legacy->header.mutable_flows();
   for (Legacy::Connection& connection : legacy->connections) {
+    if (connection.state.has_lingers_until_ns()) {
+      auto& of_shard = by_shard_[connection.application.get() % by_shard_.size()];
+      of_shard.push_back(std::move(connection));
+      continue;
+    }
     const std::string& opening = connection.state.tcp().opening();
     const std::vector<flows::Change> changes = flows::read_changes(opening);
     if (changes.size() != 1) continue;

@@ -36,6 +36,8 @@ ShardEnd::ShardEnd(node::ShardNode& node, Shard& shard, flows::ShardEnd& tunnel)
 
 // One whose service has changed meanwhile is left to be reset, as those of a dead shard are.
 void ShardEnd::resume(const Connection& state, UniqueFd application) {
+  if (state.has_lingers_until_ns())
+    return shard_.server().keep_open(std::move(application), Instant(state.lingers_until_ns() * 1ns));
   const auto& services = node_.config().services;
   const auto service = std::ranges::find(services, state.proxy().service(), &config::Service::name);
   if (service == services.end() ||
@@ -127,6 +129,13 @@ void ShardEnd::park() {
     reply(one, {application});
     flush();
   });
+  for (const auto& [until, stream] : shard_.server().park_applications()) {
+    if (sockets_left-- == 0) break;
+    Reply one;
+    one.mutable_parked()->set_lingers_until_ns(until.time_since_epoch() / 1ns);
+    reply(one, {stream->socket()});
+    flush();
+  }
   reply(last);
   flush();
   while (true) ::pause();

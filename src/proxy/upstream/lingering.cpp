@@ -12,11 +12,14 @@ Lingering::Lingering()
 
 void Lingering::Closer::operator()(Stream* stream) const {
   std::unique_ptr<Stream> owned(stream);
-  if (lingering_ == nullptr || Clock::now() >= until_ || !stream->withdraw_request()) return;
+  if (lingering_ != nullptr && Clock::now() < until_ && stream->withdraw_request())
+    lingering_->add(std::move(owned), until_);
+}
+
+void Lingering::add(std::unique_ptr<Stream> stream, Instant until) {
   stream->attach(nullptr);
-  lingering_->streams_.emplace(until_, std::move(owned));
-  if (lingering_->streams_.size() > lingering_->most_)
-    lingering_->streams_.erase(lingering_->streams_.begin());
+  streams_.emplace(until, std::move(stream));
+  if (streams_.size() > most_) streams_.erase(streams_.begin());
 }
 
 void Lingering::sweep(Instant now) {

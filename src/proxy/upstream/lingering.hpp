@@ -28,15 +28,20 @@ class Lingering {
     Instant until_;
   };
 
+  /// By the time of their close.
+  using Streams = std::multimap<Instant, std::unique_ptr<Stream>>;
+
   Lingering();
 
+  void add(std::unique_ptr<Stream> stream, Instant until);
   /// Call it a few times a second.
   void sweep(Instant now);
   [[nodiscard]] bool empty() const { return streams_.empty(); }
+  [[nodiscard]] const Streams& streams() const { return streams_; }
 
  private:
   size_t most_;
-  std::multimap<Instant, std::unique_ptr<Stream>> streams_;  // by the time of their close
+  Streams streams_;
 };
 
 }  // namespace seawall::proxy

@@ -86,4 +86,14 @@ void Server::park(const std::function<void(std::uint64_t, parked::Connection&, i
   }
 }
 
+const Lingering::Streams& Server::park_applications() {
+  for (const auto& [name, service] : services_) service->pool.close_stale(Instant::max());
+  return context_.lingering.streams();
+}
+
+void Server::keep_open(UniqueFd socket, Instant until) {
+  context_.lingering.add(std::make_unique<Stream>(context_.poller, std::move(socket), nullptr), until);
+  sweeper_.set_no_later_than(Clock::now());
+}
+
 }  // namespace seawall::proxy

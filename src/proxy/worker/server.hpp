@@ -85,6 +85,10 @@ class Server {
   /// Gives away the connections that are at rest, each with its application's socket or -1. The loop must
   /// never run again.
   void park(const std::function<void(std::uint64_t number, parked::Connection&, int socket)>& take);
+  /// After park(): the connections to applications that must stay open. The next process gives each one's
+  /// socket to keep_open().
+  const Lingering::Streams& park_applications();
+  void keep_open(UniqueFd socket, Instant until);
 
   [[nodiscard]] bool is_closing() const { return context_.conditions.closing(); }
   [[nodiscard]] size_t connections() const { return seats_.size() - free_seats_.size(); }
