@@ -8,7 +8,7 @@ import pytest
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
 from rig.network import drop, stop_dropping
-from rig.shell import background, require, together, until
+from rig.shell import background, require, sh, together, until
 
 THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
 SHORT = "[ledger]\nretention_s = 300\n"
@@ -199,15 +199,15 @@ class Editor:
     def edit(self):
         plan, choose = copy.deepcopy(self.plan), self.random.choice
         self.count += 1
-        name, address, host = f"service-{self.count}", choose([FIRST, SECOND]), choose(self.HOSTS)
-        if choose([True, False]):
-            choose(plan).update(choose([{"name": name}, {"address": address}, {"name": name, "address": address}, {"former": ""},
+        name, address, host = f"service-{self.count}", f"203.0.113.{self.random.randint(1, 6)}", choose(self.HOSTS)
+        if self.random.random() < 0.4:
+            choose(plan).update(choose([{"address": address}, {"name": name, "address": address},
                                         {"accounts": choose([[], ["Account"], ["Account", "Branch"]])}]))
         else:
             for one in plan:
                 one["hosts"] = [other for other in one["hosts"] if other != host]
             plan.append({"name": name, "address": address, "hosts": [], "accounts": [], "former": ""})
-            if (taker := choose(plan)) is not plan[0]:
+            if (taker := choose([plan[-1], choose(plan)])) is not plan[0]:
                 taker["hosts"].append(host)
             plan[1:] = [one for one in plan[1:] if one["hosts"]]
         for _ in range(2):
@@ -218,6 +218,15 @@ class Editor:
             for one in plan:
                 if f"[gateway.service.{one['name']}]" in text:
                     one["former"] = text.partition("\n")[2]
+
+    def drop_former_lines(self):
+        """Too early. They come back if a gateway objects."""
+        plan = [one | {"former": ""} for one in self.plan]
+        sh("rm -rf kept; cp -a profiles kept")
+        if self.try_init(plan).code == 0 and self.mesh.try_reload("a1").code == 0:
+            self.plan = plan
+        else:
+            sh("rm -r profiles; mv kept profiles")
 
     def try_init(self, plan):
         self.mesh.services = [Service(one["name"], address=one["address"], lines=f"hosts = {one['hosts']}" if one["hosts"] else "") for one in plan]
@@ -244,6 +253,8 @@ def test_random_edits_let_no_retry_miss_its_key(seed):
             stop_dropping("b1")
         for _ in range(editor.random.choice([1, 1, 2])):
             editor.edit()
+        if editor.random.random() < 0.5:
+            editor.drop_former_lines()
         mesh.reload("c-1", "s1")
         for gateway in editor.random.sample(mesh.gateways(), editor.random.choice([2, 3])):
             print(editor.plan, gateway, mesh.try_reload(gateway).text)
