@@ -8,9 +8,17 @@ groups:
         labels: { severity: info }
         annotations:
           summary: "An attack of the kind {{ $labels.kind }} has begun. Nothing needs doing unless another alert follows. See `seawall attacks`."
+      - alert: SeawallClientsCannotConnect
+        # A controller that is cut off hears of no route, and of no certificate.
+        expr: >-
+          min by (cause) (seawall_outage{cause="routes"}) == 1 or max by (cause) (seawall_outage{cause="certificate"}) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Clients cannot connect, because of the {{ $labels.cause }}. See `seawall status`."
       - alert: SeawallClientsLate
         expr: >-
-          max(seawall_steering_missed_share) > 0.02
+          max(seawall_steering_missed_share) > 0.02 unless min(seawall_outage{cause="routes"}) == 1
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -66,7 +74,7 @@ groups:
           summary: "Some requests may or may not have been carried out. See `seawall ledger lost`."
       - alert: SeawallApplicationDown
         expr: >-
-          max by (instance, service) (seawall_proxy_application_healthy) == 0
+          max by (instance, service) (seawall_proxy_healthy_applications or seawall_proxy_application_healthy) == 0
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -24,6 +24,9 @@ std::vector<std::string> harm_in(const Sample& sample, const History& history) {
   }
   note(sample.refused_connections, sample.refused_connections + sample.connections,
        "new connections refused");
+  // Scanners fail some all the time. A certificate or an authority that is wrong fails most.
+  if (sample.failed_handshakes >= 1 && sample.failed_handshakes > sample.all_services().of_clients())
+    harm.push_back(fmt::format("{:.0f} TLS handshakes a second fail", sample.failed_handshakes));
   // They count as failed only once their time is up.
   if (sample.unanswered > sample.all_services().of_clients() / 2)
     harm.push_back(fmt::format("{:.0f} requests unanswered for over 5 s", std::ceil(sample.unanswered)));

@@ -61,6 +61,9 @@ Meter::Figures Meter::read(config::Role role, const Json& status) {
   Sample& sample = figures.sample;
   if (role == config::Role::site) {
     sample.machines = 1;
+    figures.may_announce = !status.contains("bgp");
+    for (const Json& session : part(status, "/bgp/sessions"))
+      figures.may_announce |= part(session, "/exporting") == true;
     for (const auto& [verdict, packets] : part(status, "/filter/packets").items()) {
       if (totals.size() < kMostListed) totals["filter." + verdict] = number(packets, "");
     }
@@ -78,7 +81,12 @@ Meter::Figures Meter::read(config::Role role, const Json& status) {
     totals = {{"connections", number(status, "/flows/handshakes/adopted") +
                                   number(status, "/flows/handshakes/refused") + never_spoke},
               {"unused", number(status, "/proxy/unused_connections") + never_spoke},
+              {"failed_handshakes", number(status, "/proxy/failed_handshakes")},
               {"bans", number(status, "/proxy/bans")}};
+    for (const Json& certificate : part(status, "/certificates")) {
+      figures.has_bad_certificate |= number(certificate, "/expires_unix_s") < std::time(nullptr) ||
+                                     !certificate.value("flaw", "").empty();
+    }
     for (const auto& [name, counts] : part(status, "/proxy/services").items())
       sample.services[name] = {counts.at("requests"), counts.at("waits")};
     for (const Json& top : part(status, "/cap/top_bots")) add_source(sample.bots.sources, top, "/per_s");
@@ -117,6 +125,7 @@ Sample Meter::sample(Instant now) {
   Rates rates;
   double late_share = 0;
   bool is_short_of_room = false;
+  bool has_routes = false;
   for (const auto& [id, node] : nodes_) {
     if (now - node.heard > kReportGoodFor) continue;
     sample.add(node.rates.sample, 1);
@@ -124,7 +133,14 @@ Sample Meter::sample(Instant now) {
     is_short_of_room |= node.last.is_short_of_room;
     late_share = std::max(late_share, node.rates.sample.late_share);
     for (const auto& [name, rate] : node.rates.totals) rates[name] += rate;
+    has_routes |= node.last.may_announce;
+    // Those clients are no bots.
+    if (node.last.has_bad_certificate && node.rates.totals.contains("failed_handshakes"))
+      rates["unused"] -= node.rates.totals.at("failed_handshakes");
   }
+  // Steering counts clients that have no route as late, but no link is to blame.
+  if (!has_routes) late_share = 0;
+  sample.failed_handshakes = rates["failed_handshakes"];
   sample.late_share = late_share;
   sample.clean_packets = rates["filter.established"] + rates["filter.handshake"];
   sample.connections = rates["connections"];

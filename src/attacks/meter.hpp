@@ -21,6 +21,8 @@ class Meter {
     Rates totals;
     Sample sample;  ///< Its `services` are totals too.
     bool is_short_of_room = false;
+    bool has_bad_certificate = false;
+    bool may_announce = false;
   };
   struct Node {
     Instant heard;

@@ -6,18 +6,15 @@
 #include "cli/certificates.hpp"
 #include "cli/clients.hpp"
 #include "cli/commands.hpp"
-#include "cli/machines.hpp"
+#include "controller/report_field.hpp"
+#include "controller/verdict.hpp"
 
 namespace seawall::cli {
 namespace {
 
+using controller::field;
+using controller::nodes_of;
 using http::Json;
-
-/// A node that has not reported yet lacks its sections.
-template <class Value>
-Value field(const Json& node, const char* pointer, const Value& fallback) {
-  return node.value(Json::json_pointer(pointer), fallback);
-}
 
 std::string count(const Json& node, const char* pointer) {
   return std::to_string(field<std::uint64_t>(node, pointer, 0));
@@ -58,55 +55,14 @@ Row describe_site(const Json& site) {
        fmt::format("{:.0f}%", 100 * fullness), count(site, "/rules/enforced")});
 }
 
-bool is_open(const Json& gateway) {
-  return field(gateway, "/flows/bearable", 0.0) >= 1 && !field(gateway, "/proxy/refused_lately", false);
-}
-
-/// Sites send to a gateway that is open what the others turn down, but not what those reset.
-bool has_room_for_new_clients(const Json& mesh) {
-  bool has_room = false;
-  for (const Json& origin : mesh.at("origins")) {
-    for (const Json& gateway : origin.at("gateways")) {
-      if (!gateway.at("up").get<bool>()) continue;
-      if (field(gateway, "/proxy/refused_lately", false)) return false;
-      has_room |= is_open(gateway);
-    }
-  }
-  return has_room;
-}
-
 Row describe_gateway(const Json& gateway, const Json& origin) {
-  const char* door = is_open(gateway) ? "open" : "no room";
+  const char* door = controller::is_open(gateway) ? "open" : "no room";
   return row_for(gateway, field(gateway, "/proxy/draining", false) ? "draining" : door,
                  {origin.at("name"), count(gateway, "/proxy/connections"), count(gateway, "/cap/demand_rps"),
                   fmt::format("{} of {}", count(gateway, "/cap/share_rps"), count(origin, "/cap_rps")),
                   count(gateway, "/cap/usable_rps"),
                   count(gateway, "/proxy/healthy_applications") + "/" + count(gateway, "/proxy/applications"),
                   field<std::string>(gateway, "/ledger/state", "")});
-}
-
-std::vector<Json> nodes_of(const Json& mesh) {
-  std::vector<Json> nodes = machines_in(mesh);
-  for (const Json& origin : mesh.at("origins"))
-    std::ranges::copy(origin.at("gateways"), back_inserter(nodes));
-  std::ranges::copy(mesh.at("controllers"), back_inserter(nodes));
-  return nodes;
-}
-
-/// A sentence for each node that cannot do its job, judged only by what it has said within `max_age`.
-std::vector<std::string> obstacles_in(const Json& mesh, Duration max_age) {
-  std::vector<std::string> obstacles;
-  for (const Json& node : nodes_of(mesh)) {
-    const std::string name = node.at("name");
-    if (!node.at("up").get<bool>()) {
-      obstacles.push_back(name + " is down");
-    } else if (!node.contains("lacks") || node.value("report_age_s", 0.0) > to_seconds(max_age)) {
-      obstacles.push_back(name + " has not reported lately");
-    } else if (const std::vector<std::string> lacks = node.at("lacks"); !lacks.empty()) {
-      obstacles.push_back(fmt::format("{} lacks {}", name, fmt::join(lacks, "; ")));
-    }
-  }
-  return obstacles;
 }
 
 /// A change of the mesh, a revocation included, is over only when every node has reloaded.
@@ -156,17 +112,6 @@ Table describe_slow_confirmations(const Json& mesh) {
           {"docs/operating/capacity.md says what each gives up."}};
 }
 
-std::string condition_of(const Json& mesh, size_t unready) {
-  auto troubles = field(mesh, "/traffic/troubles", std::vector<std::string>());
-  if (std::ranges::any_of(mesh.at("controllers"), [&](const Json& controller) {
-        return controller.at("name") == mesh.at("leader") && field(controller, "/attacks/open", 0) > 0;
-      }))
-    troubles.emplace_back("see `seawall attacks`");
-  if (troubles.empty() && unready == 0 && !has_room_for_new_clients(mesh)) return "new clients find no room";
-  if (unready > 0) troubles.push_back(fmt::format("{} not ready", unready));
-  return troubles.empty() ? "calm" : fmt::to_string(fmt::join(troubles, "; "));
-}
-
 void print_mesh(const Json& mesh) {
   Table sites{{"SITE", "STATE", "BGP UP", "ANNOUNCED", "GBIT/S", "MPPS", "FULL", "RULES", "VERSION"}};
   for (const Json& site : mesh.at("sites")) {
@@ -195,10 +140,15 @@ void print_mesh(const Json& mesh) {
   }
 
   Table obstacles;
-  for (const std::string& obstacle : obstacles_in(mesh, 5s)) obstacles.push_back({obstacle});
-  fmt::print("{}: {}\n", mesh.at("name").get<std::string>(), condition_of(mesh, obstacles.size()));
+  const controller::Verdict verdict = controller::judge_mesh(mesh);
+  for (const std::string& obstacle : verdict.obstacles) obstacles.push_back({obstacle});
+  fmt::print("{}: {}\n", mesh.at("name").get<std::string>(),
+             verdict.troubles.empty() ? "calm" : fmt::to_string(fmt::join(verdict.troubles, "; ")));
   for (const Json& node : nodes_of(mesh)) {
     if (!node.at("up").get<bool>()) continue;
+    if (const std::string lost = count(node, "/proxy/lost_log_lines"); lost != "0")
+      obstacles.push_back(
+          {fmt::format("{}: its access log has lost {} lines", node.at("name").get<std::string>(), lost)});
     for (const std::string& trial : field(node, "/proxy/failed_trials", std::vector<std::string>()))
       obstacles.push_back({fmt::format("{}: {}", node.at("name").get<std::string>(), trial)});
   }
@@ -221,8 +171,7 @@ Json wait_until_ready(Context& context, Duration limit) {
     std::string obstacle;
     try {
       Json mesh = context.call("GET", "/v1/status");
-      auto unready = obstacles_in(mesh, kSettling);
-      if (!has_room_for_new_clients(mesh)) unready.emplace_back("new clients find no room");
+      const auto unready = controller::judge_mesh(mesh, kSettling).obstacles;
       if (unready.empty()) return mesh;
       obstacle = fmt::format("the mesh is not ready:\n  {}", fmt::join(unready, "\n  "));
     } catch (const InputError&) {
@@ -242,7 +191,7 @@ void add_status_command(CLI::App& app, Context& context) {
   const CLI::Option* wait =
       status
           ->add_option("--wait",
-                       "First wait, at most this long, until every node is ready and new clients find room")
+                       "First wait, at most this long, until every node is ready and new clients can connect")
           ->type_name("SECONDS")
           ->check(CLI::Range(1, 3600));
   status->callback([&context, wait] {

@@ -50,6 +50,9 @@ Story search(Context& context, const http::Query& query) {
       const std::string name = gateway.at("name");
       if (gateway.at("up")) {
         searches[name] = std::async(std::launch::async, search_at, context.directories, name, query);
+        if (const auto lost = gateway.value(Json::json_pointer("/proxy/lost_log_lines"), std::uint64_t{});
+            lost > 0)
+          story.gaps[name] = fmt::format("its access log has lost {} lines", lost);
       } else {
         story.gaps[name] = "it is down";
       }

@@ -1,19 +1,11 @@
 #include "controller/site_status.hpp"
 
+#include "controller/report_field.hpp"
+
 namespace seawall::controller {
 namespace {
 
 using http::Json;
-
-/// A machine may have reported nothing yet, or anything at all.
-template <class Value>
-Value field(const Json& entry, const char* pointer, const Value& fallback) {
-  try {
-    return entry.value(Json::json_pointer(pointer), fallback);
-  } catch (const Json::exception&) {
-    return fallback;
-  }
-}
 
 /// A machine's entry for a neighbour, in one of its lists.
 Json entry_for(const config::Neighbour& neighbour, const Json& machine, const char* list) {

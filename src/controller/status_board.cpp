@@ -1,6 +1,9 @@
 #include "controller/status_board.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "controller/site_status.hpp"
+#include "controller/verdict.hpp"
 #include "filter/verdict.hpp"
 
 namespace seawall::controller {
@@ -8,7 +11,7 @@ namespace {
 
 using http::Json;
 
-constexpr size_t kMaxReportBytes = 64 << 10;
+constexpr size_t kMaxReportBytes = 1 << 20;
 constexpr int kMaxReportDepth = 8;
 
 }  // namespace
@@ -16,8 +19,19 @@ constexpr int kMaxReportDepth = 8;
 StatusBoard::StatusBoard(node::Node& node, const store::Store& store, attacks::ControllerEnd& attacks)
     : node_(node), store_(store), attacks_(attacks) {
   node.mesh().on_receive(mesh::Topic::status, std::bind_front(&StatusBoard::receive, this));
-  node.api().add_json("GET", "/v1/status", [this](const http::Request&) { return describe_mesh(); });
+  node.api().add_json("GET", "/v1/status", [this](const http::Request&) {
+    Json mesh = describe_mesh();
+    const Verdict verdict = judge_mesh(mesh);
+    mesh["troubles"] = verdict.troubles;
+    mesh["obstacles"] = verdict.obstacles;
+    return mesh;
+  });
   node.add_metrics([this](node::Metrics& metrics) {
+    const Verdict verdict = judge_mesh(describe_mesh());
+    for (const char* cause : kOutageCauses) {
+      metrics.gauge("outage", "Whether clients cannot connect, as far as this controller hears.",
+                    verdict.outages.contains(cause) ? 1 : 0, {{"cause", cause}});
+    }
     for (const config::Member* member : node_.config().members()) {
       metrics.gauge("node_up", "Whether this controller hears the node.", is_up(member->id) ? 1 : 0,
                     {{"peer", member->name}, {"role", std::string(to_string(member->role))}});
@@ -26,7 +40,13 @@ StatusBoard::StatusBoard(node::Node& node, const store::Store& store, attacks::C
 }
 
 void StatusBoard::receive(const mesh::Peer& from, ByteView payload) {
-  if (payload.size() > kMaxReportBytes) return;
+  if (payload.size() > kMaxReportBytes) {
+    const Json stub{{"lacks", {"a status report of at most 1 MiB"}}};
+    if (std::exchange(reports_[from.id], {stub, Clock::now()}).status != stub)
+      spdlog::warn("a {}'s status has {} bytes, which is too long to be read", to_string(from.role),
+                   payload.size());
+    return;
+  }
   const auto is_shallow = [](int depth, Json::parse_event_t, Json&) { return depth <= kMaxReportDepth; };
   Json status = Json::parse(as_text(payload), is_shallow, false);
   if (!status.is_object()) return;

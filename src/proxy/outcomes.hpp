@@ -78,7 +78,7 @@ constexpr bool is_orderly(Ending ending) {
 /// All counters in plain arrays, so that they cross from a shard as bytes.
 class Counters {
  public:
-  static constexpr size_t kFirstRefusal = 13;
+  static constexpr size_t kFirstRefusal = 14;
 
   /// Answers of the application, by the first digit of their status.
   std::uint64_t& answers(int status_class) { return values[status_class - 2]; }
@@ -99,6 +99,7 @@ class Counters {
   std::uint64_t& passed_bytes() { return values[11]; }
   /// Requests that an application turned away over HTTP/2, and so never ran.
   std::uint64_t& refused_streams() { return values[12]; }
+  std::uint64_t& lost_log_lines() { return values[13]; }
   std::uint64_t& refusals(Refusal refusal) { return values[kFirstRefusal + static_cast<size_t>(refusal)]; }
   std::uint64_t& endings(Ending ending) {
     return values[kFirstRefusal + kRefusalCount + static_cast<size_t>(ending)];

@@ -43,7 +43,7 @@ EtcdStore::EtcdStore(node::Node& node, Force force)
       writers_(node.loop(), 8),
       member_(node, force),
       ticker_(node.loop(), 50ms, [this](Instant now) { follow_member(now); }) {
-  node.add_need("a quorum", [this] { return member_.has_quorum() && member_.leader(); });
+  node.add_need("a quorum", [this] { return member_.hears_quorum() && member_.leader(); });
   node.add_need("the last writes, which only an absent controller has",
                 [this] { return !member_.is_outdated(); });
   node.add_need("half of the gateways, or the other controllers, to keep a write safe",

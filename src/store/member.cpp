@@ -71,6 +71,10 @@ bool Member::has_quorum() const {
   return status_ && (epoch().is_forced || has_enough_voters(members_, node_.config().controllers.size()));
 }
 
+bool Member::hears_quorum() const {
+  return has_quorum() && hears_most_voters(members_, standings(Clock::now()));
+}
+
 bool Member::has_joiner() const {
   return std::ranges::count(standings(Clock::now()), Phase::joining, &Standing::phase) > 0;
 }

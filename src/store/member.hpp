@@ -47,6 +47,7 @@ class Member {
   void abandon_writes() { witnesses_.abandon(); }
   /// Whether enough gateways or controllers are there for a write to count.
   [[nodiscard]] bool can_confirm() const;
+  [[nodiscard]] bool hears_quorum() const;
   /// Whether it waits for an absent controller, which alone has the last writes.
   [[nodiscard]] bool is_outdated() const { return is_outdated_; }
   /// One word for the operator.

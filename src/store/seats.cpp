@@ -33,6 +33,13 @@ bool has_enough_voters(std::span<const EtcdMember> members, size_t controllers) 
   return quorum_of(count_voters(members)) >= half_of(controllers);
 }
 
+bool hears_most_voters(std::span<const EtcdMember> members, std::span<const Standing> all) {
+  const size_t heard = std::ranges::count_if(members, [&](const EtcdMember& member) {
+    return !member.is_learner && phase_of(member, all).value_or(Phase::absent) != Phase::absent;
+  });
+  return heard >= quorum_of(count_voters(members));
+}
+
 std::optional<std::vector<MemberId>> make_room(config::NodeId self, std::span<const EtcdMember> members,
                                                std::span<const Standing> all) {
   std::vector<MemberId> leaving;

@@ -13,6 +13,9 @@ namespace seawall::store {
 /// Whether every quorum of these members meets every majority of so many controllers.
 bool has_enough_voters(std::span<const EtcdMember> members, size_t controllers);
 
+/// Whether most voters belong to controllers that are heard. etcd takes many seconds to say that they do not.
+bool hears_most_voters(std::span<const EtcdMember> members, std::span<const Standing> all);
+
 /// The members that must go before `self` can be added as a learner. Nothing if it must wait its turn.
 std::optional<std::vector<MemberId>> make_room(config::NodeId self, std::span<const EtcdMember> members,
                                                std::span<const Standing> all);

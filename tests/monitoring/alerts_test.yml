@@ -157,3 +157,29 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, service: pay }
             exp_annotations: { summary: The certificate of pay is overdue for renewal. See `seawall status`. }
+
+  - name: Missing routes wake somebody once all controllers agree, and are not blamed on full links
+    interval: 1m
+    input_series:
+      - { series: 'seawall_outage{instance="a", cause="routes"}', values: 1+0x10 }
+      - { series: 'seawall_outage{instance="b", cause="routes"}', values: 0+0x4 1+0x5 }
+      - { series: 'seawall_steering_missed_share{instance="b"}', values: 0+0x4 1+0x5 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: SeawallClientsCannotConnect, exp_alerts: [] }
+      - { eval_time: 9m, alertname: SeawallClientsLate, exp_alerts: [] }
+      - eval_time: 9m
+        alertname: SeawallClientsCannotConnect
+        exp_alerts:
+          - exp_labels: { severity: critical, cause: routes }
+            exp_annotations: { summary: "Clients cannot connect, because of the routes. See `seawall status`." }
+
+  - name: A service whose servers have no address is down
+    interval: 1m
+    input_series:
+      - { series: 'seawall_proxy_healthy_applications{instance="b1", service="pay"}', values: 0+0x3 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: SeawallApplicationDown
+        exp_alerts:
+          - exp_labels: { severity: critical, instance: b1, service: pay }
+            exp_annotations: { summary: b1 has no healthy application for pay. }

@@ -8,8 +8,6 @@ import { panels } from "./panels.js";
 
 /** @typedef {ReturnType<typeof makeView>} View */
 
-const STALE_REPORT_S = 5;
-
 /** @type {Map<string, {at: number, total: number, rate: number}>} */
 const counters = new Map();
 
@@ -99,31 +97,24 @@ function makeView(status, steering, history, attacks) {
   };
 }
 
-/** @param {View} view */
-function condition({ status, steering, sites, origins, refusedSyns, attacks }) {
+/**
+ * The controller's verdict, and then what else is worth a glance.
+ * @param {View} view
+ */
+function condition({ status, steering, sites, origins, refusedSyns }) {
   /** @type {any[]} */
-  const nodes = [...machinesOf(status), ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways), ...status.controllers];
-  const down = sum(nodes, (node) => Number(!node.up));
-  const silent = sum(nodes, (node) => Number(node.up && node.report_age_s > STALE_REPORT_S));
+  const nodes = [...machinesOf(status), ...status.origins.flatMap((/** @type {any} */ origin) => origin.gateways)];
   const full = sum(sites, (site) => Number(site.fullness > 1));
-  const unready = nodes.filter((node) => node.up && node.lacks?.length > 0);
   const refused = refusedSyns + sum(origins, (origin) => origin.refused);
-  const isPaused = !status.traffic.flood.attack && !status.traffic.bots.attack &&
-    attacks?.attacks.some((/** @type {any} */ attack) => attack.end_unix_s === null);
-  const troubles = [
-    ...status.traffic.troubles,
-    status.leader ? "" : "No controller leads",
-    sites.some((site) => site.announcing) ? "" : "No site announces",
+  const notes = [
+    status.obstacles.find((/** @type {string} */ obstacle) => !status.troubles.includes(obstacle)),
     full > 0 ? `${full} of ${sites.length} sites over capacity` : steering?.phase === "attack" ? "Holding the attack plan" : "",
     nodes.some((node) => node.up && node.proxy?.under_siege) ? "Under siege" : "",
     refused > 0 ? `Refusing ${si(refused, "/s")}` : "",
-    isPaused ? "An attack has paused or just ended" : "",
-    down > 0 ? `${down} down` : "",
-    silent > 0 ? `${silent} not reporting` : "",
-    unready.length > 1 ? `${unready.length} not ready` : unready.map((node) => `${node.name} lacks ${node.lacks.join("; ")}`).join(),
     nodes.some((node) => node.up && node.filter?.count_only) ? "Count-only: rules drop nothing" : "",
   ].filter(Boolean);
-  return [html("span", troubles.length > 0 ? "bad" : "good", troubles.join(" · ") || "Calm"),
+  return [html("span", status.troubles.length > 0 ? "bad" : "good", status.troubles.join(" · ") || "Calm"),
+    ...notes.map((note) => html("span", "bad", ` · ${note}`)),
     html("span", "faint", steering ? ` · steering: ${steering.mode}` : "")];
 }
 

@@ -4,6 +4,19 @@
 #include "gateway/supervisor/supervisor.hpp"
 
 namespace seawall::gateway {
+namespace {
+
+/// A report must not grow with the number of servers.
+std::vector<std::string> abridged(std::vector<std::string> sentences) {
+  constexpr size_t kMostShown = 20;
+  if (const size_t count = sentences.size(); count > kMostShown) {
+    sentences.resize(kMostShown);
+    sentences.push_back(fmt::format("and so do {} more", count - kMostShown));
+  }
+  return sentences;
+}
+
+}  // namespace
 
 std::vector<std::string> Supervisor::missing_applications() const {
   // A name that has no address yet has no finding either.
@@ -72,11 +85,13 @@ http::Json Supervisor::status() const {
       {"workers", shards_.ready_count()},
       {"applications", findings.size()},
       {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},
-      {"failed_trials", applications_.health().failed_trials()},
+      {"failed_trials", abridged(applications_.health().failed_trials())},
       {"draining", drain_.has_value()},
       {"under_siege", admission_.supervisor().under_attack()},
       {"bans", bans_},
       {"unused_connections", counters.unused_connections()},
+      {"failed_handshakes", counters.endings(proxy::Ending::tls_failed)},
+      {"lost_log_lines", counters.lost_log_lines()},
       {"services", services}};
 }
 
@@ -95,8 +110,16 @@ void Supervisor::collect(node::Metrics& metrics) const {
                   "Handshakes that were reset for lack of room, or for a ban.", counts_.refused_connections);
   metrics.counter("proxy_no_room_total", "Handshakes that were reset because the gateway was full.",
                   counts_.refused_for_room);
+  const auto findings = applications_.health().findings();
   for (const proxy::wire::Service& service : setup_.services()) collect_served(metrics, service.name());
-  for (const auto& finding : applications_.health().findings()) {
+  for (const auto& [service, listed] :
+       described_.find_origin(described_.find_gateway(node_.self().id)->origin)->applications) {
+    if (listed.empty()) continue;
+    const auto serves_it = [&](const auto& finding) { return finding.healthy && finding.service == service; };
+    metrics.gauge("proxy_healthy_applications", "A service's servers that pass their health checks.",
+                  std::ranges::count_if(findings, serves_it), {{"service", service}});
+  }
+  for (const auto& finding : findings) {
     metrics.gauge("proxy_application_healthy", "Whether an application passes its health check.",
                   finding.healthy,
                   {{"service", finding.service}, {"application", finding.application.to_string()}});
@@ -114,6 +137,8 @@ void Supervisor::collect(node::Metrics& metrics) const {
                   counters.passed_bytes());
   metrics.counter("proxy_refused_streams_total",
                   "Requests that an application turned away over HTTP/2, unrun.", counters.refused_streams());
+  metrics.counter("proxy_lost_log_lines_total", "Lines that the access log could not write.",
+                  counters.lost_log_lines());
   metrics.counter("proxy_masked_answers_total", "Answers in which an address was hidden.", counters.masked());
   for (int status_class = 2; status_class <= 5; ++status_class) {
     metrics.counter("proxy_answers_total", "Answers of the applications.", counters.answers(status_class),

@@ -45,10 +45,21 @@ std::string to_ascii(const nlohmann::ordered_json& value) {
 }  // namespace
 
 struct AccessLog::Writer {
-  UniqueFd file;  // the thread's, like the next
+  UniqueFd file;  // the thread's, like the next two
   bool is_full = false;
+  bool is_within_line = false;
   std::atomic<size_t> waiting_bytes = 0;
+  std::atomic<std::uint64_t> lost_lines = 0;
   boost::asio::thread_pool thread{1};
+
+  /// Returns how many bytes the file took.
+  size_t append(std::string_view lines) {
+    // Half a line must not spoil the next.
+    if (is_within_line) is_within_line = write(file.get(), "\n", 1) != 1;
+    const size_t written = std::max<ssize_t>(write(file.get(), lines.data(), lines.size()), 0);
+    if (written > 0) is_within_line = lines[written - 1] != '\n';
+    return written;
+  }
 };
 
 AccessLog::AccessLog() = default;
@@ -117,10 +128,15 @@ void AccessLog::add(const Entry& entry) {
   if (lines_.size() > 65536) flush();
 }
 
+std::uint64_t AccessLog::take_lost_lines() {
+  return writer_ ? writer_->lost_lines.exchange(0) : 0;
+}
+
 void AccessLog::flush() {
   if (lines_.empty()) return;
   std::string lines = std::exchange(lines_, {});
   if (writer_->waiting_bytes > kMostWaitingBytes) {
+    writer_->lost_lines += std::ranges::count(lines, '\n');
     if (!std::exchange(is_losing_, true))
       spdlog::warn("the access log is losing lines: its file takes them too slowly");
     return;
@@ -128,8 +144,9 @@ void AccessLog::flush() {
   is_losing_ &= writer_->waiting_bytes > 0;
   writer_->waiting_bytes += lines.size();
   boost::asio::post(writer_->thread, [&writer = *writer_, lines = std::move(lines)] {
-    const bool was_full = std::exchange(writer.is_full, !has_room(writer.file));
-    if (!writer.is_full) std::ignore = write(writer.file.get(), lines.data(), lines.size());
+    const size_t written = has_room(writer.file) ? writer.append(lines) : 0;
+    writer.lost_lines += std::ranges::count(std::string_view(lines).substr(written), '\n');
+    const bool was_full = std::exchange(writer.is_full, written < lines.size());
     if (writer.is_full && !was_full)
       spdlog::warn("the access log is losing lines: its disk is short of room, so rotate or shorten it");
     writer.waiting_bytes -= lines.size();

@@ -56,6 +56,8 @@ class AccessLog {
   /// Appends whole lines in one write, so that workers can share the file. A full disk loses them, and so
   /// does a backlog of 32 MiB.
   void flush();
+  /// How many it has lost since the last call.
+  std::uint64_t take_lost_lines();
 
  private:
   struct Writer;

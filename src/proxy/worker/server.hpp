@@ -96,7 +96,10 @@ class Server {
   [[nodiscard]] bool is_transferring() const { return drain_work_ != Work::Kind::none; }
   [[nodiscard]] bool awaits_outcome() const { return drain_work_ == Work::Kind::outcome; }
   /// The counts since the last call.
-  Counters take_counters() { return std::exchange(context_.counters, {}); }
+  Counters take_counters() {
+    context_.counters.lost_log_lines() = context_.access_log.take_lost_lines();
+    return std::exchange(context_.counters, {});
+  }
 
  private:
   struct Noted {
