@@ -59,12 +59,18 @@ size_t Rows::row_length() const {
 std::vector<std::string_view> split(std::string_view row, std::string_view separators) {
   std::vector<std::string_view> cells;
   bool quoted = false;
+  std::optional<bool> begins_quoted;
   size_t start = 0;
   for (size_t i = 0; i <= row.size(); ++i) {
-    if (i < row.size() && row[i] == '"') quoted = !quoted;
+    // A quote is plain text in a cell that does not begin with one.
+    if (i < row.size() && row[i] == '"') {
+      if (!begins_quoted) begins_quoted = row.find_first_not_of(kSpaces, start) == i;
+      quoted = *begins_quoted && !quoted;
+    }
     if (i < row.size() && (quoted || separators.find(row[i]) == std::string_view::npos)) continue;
     cells.push_back(row.substr(start, i - start));
     start = i + 1;
+    begins_quoted.reset();
   }
   return cells;
 }

@@ -1,3 +1,5 @@
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
@@ -6,6 +8,16 @@
 #include "cli/commands.hpp"
 
 namespace {
+
+/// CLI11 takes them last first. It would read a header's pattern in square brackets as a list, so that is
+/// quoted.
+std::vector<std::string> arguments_for_parser(std::vector<std::string> words) {
+  for (size_t i = 2; i < words.size(); ++i) {
+    if (absl::EqualsIgnoreCase(words[i - 2], "header") && words[i].starts_with('['))
+      words[i] = '"' + absl::StrReplaceAll(words[i], {{"\"", "\"\""}}) + '"';
+  }
+  return {words.rbegin(), words.rend()};
+}
 
 using namespace seawall;
 
@@ -74,7 +86,7 @@ int main(int argc, char** argv) {
   cli::add_ledger_commands(app, context);
 
   try {
-    app.parse(argc, argv);
+    app.parse(arguments_for_parser({argv + 1, argv + argc}));
     check_errno(std::fflush(stdout), "write the output");
     return 0;
   } catch (const CLI::RuntimeError& error) {

@@ -167,9 +167,17 @@ std::string list_path(const WriteOptions& options) {
   return "/v1/rules/lists/" + rules::list_name(options.list);
 }
 
-bool serves_ipv6(const Context& context) {
-  return std::ranges::any_of(identity::Profile::load(context.directories.config).mesh.prefixes,
-                             [](const Prefix& prefix) { return !prefix.address().is_v4(); });
+/// The user's own profile may be newer or older than the mesh's. The list "mesh" has its prefixes, beside
+/// single addresses.
+bool serves_ipv6(Context& context) {
+  if (std::ranges::any_of(identity::Profile::load(context.directories.config).mesh.prefixes,
+                          [](const Prefix& prefix) { return !prefix.address().is_v4(); }))
+    return true;
+  const Json held =
+      context.call("GET", "/v1/rules", {{"list", "mesh"}, {"within", "::/0"}, {"limit", "250000"}});
+  return std::ranges::any_of(held.at("rules"), [](const Json& rule) {
+    return rules::parse_change(rule.at("rule").get<std::string>()).rule.match.source.length() < 128;
+  });
 }
 
 void sync(Context& context, const WriteOptions& options) {

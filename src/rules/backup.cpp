@@ -1,5 +1,6 @@
 #include "rules/backup.hpp"
 
+#include <absl/strings/numbers.h>
 #include <zstd.h>
 
 #include <algorithm>
@@ -16,10 +17,22 @@ constexpr std::string_view kFirstLine = "# Seawall rules, format 1";
 constexpr std::string_view kLastLine = "# end";
 constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
 constexpr size_t kMaxBackupBytes = size_t{512} << 20;
+constexpr std::string_view kMadeAt = "\n# made at Unix time ";
+
+/// Zero if the backup does not say.
+std::time_t age_of(std::string_view header, std::time_t unix_time) {
+  const size_t line = header.find(kMadeAt);
+  if (line == std::string_view::npos) return 0;
+  header.remove_prefix(line + kMadeAt.size());
+  std::time_t made = 0;
+  if (!absl::SimpleAtoi(view(header.substr(0, header.find('\n'))), &made) || made < 0)
+    throw InputError("the time when the backup was made is no number");
+  return std::max<std::time_t>(unix_time - made, 0);
+}
 
 }  // namespace
 
-std::string write_backup(const Book& book, LogTime now) {
+std::string write_backup(const Book& book, LogTime now, std::time_t unix_time) {
   std::vector<Record> records;
   book.table().for_each([&](const Record& record) {
     if (record.list != kMeshListId && (record.expires == 0 || record.expires > now))
@@ -28,7 +41,10 @@ std::string write_backup(const Book& book, LogTime now) {
   std::ranges::sort(records, {}, [](const Record& record) {
     return std::tie(record.list, record.rule.match, record.request);
   });
-  std::string text = fmt::format("{}\n", kFirstLine);
+  std::string text(kFirstLine);
+  if (std::ranges::any_of(records, [](const Record& record) { return record.expires != 0; }))
+    text += fmt::format("{}{}", kMadeAt, unix_time);
+  text += '\n';
   if (records.empty()) text += fmt::format("{}\n", kNoRulesLine);
   ListId list = kMeshListId;
   for (const Record& record : records) {
@@ -43,7 +59,7 @@ std::string write_backup(const Book& book, LogTime now) {
   return text += fmt::format("{}\n", kLastLine);
 }
 
-Edit read_backup(std::string_view file) {
+Edit read_backup(std::string_view file, std::time_t unix_time) {
   file = trim(plain_text(file));
   if (!is_word(trim(file.substr(0, file.find('\n'))), kFirstLine))
     throw InputError("a backup starts with '{}'", kFirstLine);
@@ -52,6 +68,7 @@ Edit read_backup(std::string_view file) {
   size_t start = file.find("\n[");
   if (!parse_changes(file.substr(0, start)).empty())
     throw InputError("the backup has rules above its first [LIST]");
+  const std::time_t age = age_of(file.substr(0, start), unix_time);
   Edit edit{.kind = Edit::Kind::replace_all};
   while (start != std::string_view::npos) {
     const size_t end = file.find("\n[", start + 1);
@@ -72,6 +89,11 @@ Edit read_backup(std::string_view file) {
       throw InputError("counting from [{}], {}", name, error.what());
     }
     start = end;
+  }
+  std::erase_if(edit.records,
+                [&](const Record& record) { return record.expires != 0 && record.expires <= age; });
+  for (Record& record : edit.records) {
+    if (record.expires != 0) record.expires -= age;
   }
   return edit;
 }

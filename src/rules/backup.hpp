@@ -1,6 +1,8 @@
 // A backup is text: a first line with the format, each list's rules under "[NAME]", and a last line that
-// shows the file to be whole. Expiries are saved as the time that was left.
+// shows the file to be whole. Expiries are saved as the time that was left, and a comment says when that was.
 #pragma once
+
+#include <ctime>
 
 #include "rules/book.hpp"
 
@@ -9,10 +11,10 @@ namespace seawall::rules {
 /// A line of a backup that is empty by right. 0.2.0 also gave empty ones after it had lost its rules.
 constexpr std::string_view kNoRulesLine = "# no rules";
 
-std::string write_backup(const Book& book, LogTime now);
+std::string write_backup(const Book& book, LogTime now, std::time_t unix_time = 0);
 
-/// The edit that restores it. Throws InputError for a bad line.
-Edit read_backup(std::string_view file);
+/// The edit that restores it, without the rules that have expired since. Throws InputError for a bad line.
+Edit read_backup(std::string_view file, std::time_t unix_time = 0);
 
 constexpr const char* kCompressedBackupType = "application/zstd";
 /// As zstd, so that one call can carry it.

@@ -12,6 +12,9 @@ namespace seawall::rules {
 /// address, "ADDRESS/LENGTH", "ADDRESS/NETMASK", "FIRST - LAST" with either of those at each end, or
 /// "LABEL:FIRST-LAST".
 std::vector<Prefix> parse_list_entry(std::string_view text);
+inline bool is_entry(std::string_view text) {
+  return !parse_list_entry(text).empty();
+}
 
 /// Each throws InputError.
 [[noreturn]] void fail_entry(size_t line, std::string_view text);

@@ -6,10 +6,12 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/csv.hpp"
 #include "base/error.hpp"
 #include "rules/list_entry.hpp"
+#include "rules/list_extent.hpp"
 #include "rules/list_json.hpp"
 #include "rules/text.hpp"
 #include "rules/words.hpp"
@@ -31,13 +33,32 @@ Fields split(std::string_view row, std::string_view separators) {
   return fields;
 }
 
-bool is_entry(std::string_view field) {
-  return !parse_list_entry(field).empty();
-}
-
 /// The first column with an entry, or the number of columns.
 size_t find_entry(const Fields& fields) {
   return std::ranges::find_if(fields, is_entry) - fields.begin();
+}
+
+bool holds_address(std::string_view text) {
+  const auto any_run = [&](std::string_view letters) {
+    for (size_t start = text.find_first_of(letters); start != std::string_view::npos;) {
+      const size_t end = text.find_first_not_of(letters, start);
+      if (const auto run = text.substr(start, end - start); run.size() > 5 && IpAddress::parse(run))
+        return true;
+      start = text.find_first_of(letters, end);
+    }
+    return false;
+  };
+  return any_run("0123456789.") || any_run("0123456789abcdefABCDEF:");
+}
+
+/// A label or a comment may hold separators, and then makes no cells.
+std::string_view without_label_or_comment(std::string_view row) {
+  if (const size_t hash = row.find('#'); hash != std::string_view::npos && is_entry(row.substr(0, hash)))
+    return trim(row.substr(0, hash));
+  const size_t colon = row.rfind(':');
+  const bool has_label = colon != std::string_view::npos && row.find('-', colon) != std::string_view::npos &&
+                         is_entry(row.substr(colon + 1)) && !holds_address(row.substr(0, colon));
+  return has_label ? row.substr(colon + 1) : row;
 }
 
 /// Tells a mistyped first entry from a title, which would be skipped in silence.
@@ -49,45 +70,6 @@ bool resembles_entry(std::string_view field) {
          std::ranges::count(word, ':') > 1;
 }
 
-/// The entry that two columns make: an address, and its last address, netmask or prefix length.
-std::string join_entry(std::string_view first, std::string_view second) {
-  if (second.empty()) return std::string(first);
-  if (second.starts_with('/')) second.remove_prefix(1);
-  const std::string prefix = fmt::format("{}/{}", first, second);
-  const bool is_end = second == "255.255.255.255" && first.starts_with("255.");
-  // A mistyped netmask must not become the end of a range.
-  const bool is_mask = second.starts_with("255.") && !first.starts_with("255.");
-  return (is_entry(prefix) || is_mask) && !is_end ? prefix : fmt::format("{}-{}", first, second);
-}
-
-/// Two addresses, or an address and a count, seldom make a network with no host bits by chance.
-bool is_network(std::string_view first, std::string_view second) {
-  const auto address = IpAddress::parse(first);
-  if (!address || second.empty()) return false;
-  const std::vector<Prefix> entry = parse_list_entry(join_entry(first, second));
-  return entry.size() == 1 && entry[0].address() == *address && entry[0].length() >= 8 &&
-         entry[0].length() <= address->bit_count() - 2;
-}
-
-/// Whether an address and the next cell could be a single address in a table of networks.
-bool is_single(std::string_view first, std::string_view second) {
-  const auto address = IpAddress::parse(first);
-  return address &&
-         parse_list_entry(join_entry(first, second)) == std::vector{Prefix(*address, address->bit_count())};
-}
-
-/// Whether a heading is one of `names`, which have a space on each side, apart from words such as "address".
-bool is_heading(std::string_view heading, std::string_view names) {
-  const std::string lower = absl::AsciiStrToLower(view(heading));
-  const std::vector<std::string> words = absl::StrSplit(lower, absl::ByAnyChar(" _-"), absl::SkipEmpty());
-  std::string name;
-  for (const std::string& word : words) {
-    if (!absl::StrContains(" ip address addr range subnet network ", " " + word + " ")) name += word;
-  }
-  return absl::StrContains(view(names), " " + name + " ");
-}
-
-constexpr std::string_view kSizeHeadings = " mask netmask prefixlength prefixlen ";
 constexpr std::string_view kStartHeadings = " start startip ipstart begin ";
 constexpr std::string_view kEndHeadings = " end endip ipend ";
 /// These may as well be the first and the latest address of an account.
@@ -136,12 +118,15 @@ class TableReader {
  public:
   explicit TableReader(std::string_view column) : wanted_column_(column) {}
 
-  void take(const Row& row) {
+  void take(Row row) {
+    if (!column_ && row.text.starts_with('#') && names_wanted_column(row.text))
+      return headings_.push_back(row);
     if (begins_as_comment(trim_start(row.text))) {
       note_comment(row.text);
       return column_ ? take_unless_comment(row) : early_comments_.push_back(row);
     }
     if (row.text.find_first_not_of(",;\t| \"") == std::string_view::npos) return;
+    if (wanted_column_.empty() && column_.value_or(0) == 0) row.text = without_label_or_comment(row.text);
     if (!column_ && !find_column(row)) return;
     if (headings_.empty() || row.text != headings_.back().text) take_entry(row);
   }
@@ -182,6 +167,12 @@ class TableReader {
     length,   ///< A third column gives that network's length.
   };
 
+  [[nodiscard]] bool names_wanted_column(std::string_view row) const {
+    size_t number = 0;
+    return !wanted_column_.empty() && !absl::SimpleAtoi(view(wanted_column_), &number) &&
+           resolve_column(split(row, kSeparators), wanted_column_);
+  }
+
   /// Every row of a table with semicolons begins as a comment if its first column is empty. Only a heading
   /// tells it from a list whose entries are all commented out.
   void find_column_in_comments() {
@@ -212,12 +203,31 @@ class TableReader {
     const std::vector<Prefix> entry = parse_list_entry(entry_text);
     if (entry.empty()) fail_entry(row.line, is_entry(last_entry_) ? entry_text : last_entry_);
     check_one_entry(row, fields);
+    if (!extent_column_) check_no_length(row, fields);
     if (const std::string_view next = field_at(fields, *column_ + 1);
         !extent_column_ && !next.empty() && !is_single(last_entry_, next))
       ++(is_network(last_entry_, next) ? rows_like_networks_ : rows_unlike_networks_);
     check_prefix_count(prefixes_.size());
     prefixes_.insert(prefixes_.end(), entry.begin(), entry.end());
     ++entries_;
+  }
+
+  /// A network must not shrink to one address.
+  void check_no_length(const Row& row, const Fields& fields) const {
+    for (size_t column = 0; column < fields.size(); ++column) {
+      const std::string_view cell = fields[column];
+      const bool is_meant = cell.starts_with('/') || size_columns_.contains(column);
+      if (is_meant ? is_entry(join_entry(last_entry_, cell)) && !is_single(last_entry_, cell) && !cell.empty()
+                   : vague_size_columns_.contains(column) && !is_entry(cell) && is_network(last_entry_, cell))
+        ask_about_extent(row, cell, column);
+    }
+  }
+
+  [[noreturn]] void ask_about_extent(const Row& row, std::string_view cell, size_t column) const {
+    throw InputError(
+        "line {0}: does {1} give the size of the network? Say --column {2}-{3} if so, or --column {2}-{2} "
+        "for single addresses",
+        row.line, quote(cell), *column_ + 1, column + 1);
   }
 
   void check_extent(const Row& row, const Fields& fields) const {
@@ -234,12 +244,7 @@ class TableReader {
     }
     const bool is_odd_length = only_heading_shows_extent_ && !extent.empty() && !is_entry(extent) &&
                                !is_network(last_entry_, extent) && !is_single(last_entry_, extent);
-    if (is_odd_length || !proves_extent(fields)) {
-      throw InputError(
-          "line {0}: does {1} give the size of the network? Say --column {2}-{3} if so, or --column {2}-{2} "
-          "for single addresses",
-          row.line, quote(extent), *column_ + 1, *extent_column_ + 1);
-    }
+    if (is_odd_length || !proves_extent(fields)) ask_about_extent(row, extent, *extent_column_);
   }
 
   /// A spreadsheet's row begins as a comment does if its first cell is empty, or such as "#N/A".
@@ -311,9 +316,13 @@ class TableReader {
     first_row_ = row.text;
     has_remarks_ = absl::StrContains(view(row.text), " ;") || absl::StrContains(view(row.text), "\t;");
     for (const Row& title : headings_) {
+      if (names_wanted_column(title.text)) continue;
       const Fields fields = split(title.text, *column_ == 0 ? kSeparators : separator_);
       if (*column_ < fields.size() && resembles_entry(fields[*column_]))
         fail_entry(title.line, fields[*column_]);
+      if (holds_address(title.text))
+        throw InputError("line {}: {} holds an address, but is no entry; begin a title with #", title.line,
+                         quote(title.text));
     }
     for (const Row& early : std::exchange(early_comments_, {})) take_unless_comment(early);
     return true;
@@ -328,6 +337,11 @@ class TableReader {
     }
     if (!column_) throw InputError("the file has no column {}", quote(wanted_column_));
     if (extent_column_) return;
+    for (size_t column = 0; column < names.size(); ++column) {
+      if (column == *column_) continue;
+      if (is_heading(names[column], kSizeHeadings)) size_columns_.insert(column);
+      if (is_heading(names[column], kVagueSizeHeadings)) vague_size_columns_.insert(column);
+    }
     const std::string_view first = field_at(fields, *column_);
     const std::string_view second = field_at(fields, *column_ + 1);
     const auto is_headed = [&](size_t offset, std::string_view headings) {
@@ -382,6 +396,8 @@ class TableReader {
   std::optional<size_t> column_;
   std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
   bool only_heading_shows_extent_ = false;
+  std::set<size_t> size_columns_;  // by their headings
+  std::set<size_t> vague_size_columns_;
   Proof needed_proof_ = Proof::none;
   bool has_remarks_ = false;       // as in "192.0.2.1 ; why", which no spreadsheet writes
   size_t first_entry_column_ = 0;  // in the first row

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "base/json.hpp"
 #include "rules/list_entry.hpp"
+#include "rules/list_extent.hpp"
 #include "rules/text.hpp"
 #include "rules/words.hpp"
 
@@ -19,7 +20,9 @@ using Json = nlohmann::json;
 bool is_spamhaus(std::string_view file) {
   const std::string_view start = trim_start(file);
   const Json first = Json::parse(start.substr(0, start.find('\n')), nullptr, false);
-  return first.is_object() && (first.contains("cidr") || first.contains("asn") ||
+  return first.is_object() && (first.contains("cidr") ||
+                               (first.contains("asn") && std::none_of(first.begin(), first.end(),
+                                                                      std::mem_fn(&Json::is_structured))) ||
                                (first.contains("records") && first.at("records").is_number()));
 }
 
@@ -83,7 +86,7 @@ class Document {
 
   struct Field {
     std::vector<Prefix> prefixes;
-    std::optional<std::string_view> stray;  ///< The first text that is no entry.
+    std::optional<std::string> stray;  ///< The first text that is no entry.
   };
 
   static std::string name_of(const Path& path) {
@@ -107,12 +110,36 @@ class Document {
     } else if (value.is_object()) {
       for (auto item = value.begin(); item != value.end(); ++item) {
         path_.emplace(path_.begin(), item.key());
-        visit(*item, in_array);
+        if (item->is_string() && in_array) {
+          add(fields_[path_], with_length(item->get<std::string>(), value));
+        } else {
+          visit(*item, in_array);
+        }
         path_.erase(path_.begin());
       }
     } else if (value.is_string() && in_array) {
       add(fields_[path_], value.get_ref<const std::string&>());
     }
+  }
+
+  /// An address becomes a network if its object has a field for the length or netmask.
+  [[nodiscard]] std::string with_length(const std::string& text, const Json& object) const {
+    if (!IpAddress::parse(text)) return text;
+    if (is_heading(path_.front(), kSizeHeadings)) return "";
+    if (object.size() > kMaxFields) throw InputError("an entry has over {} fields", kMaxFields);
+    for (const auto& [name, value] : object.items()) {
+      if (!value.is_string() && !value.is_number_unsigned()) continue;
+      const std::string size = value.is_string() ? value.get<std::string>() : value.dump();
+      const bool is_of_nftables = name == "len" && path_.size() > 1 && path_[1] == "prefix";
+      if (is_of_nftables || is_heading(name, kSizeHeadings)) return join_entry(text, size);
+      if (is_heading(name, kVagueSizeHeadings) && parse_list_entry(size).empty() && is_network(text, size)) {
+        throw InputError(
+            "does the field {} give the size of the network at {}? Rename it to prefix_length if so, or "
+            "remove it",
+            quote(name), text);
+      }
+    }
+    return text;
   }
 
   void add(Field& field, std::string_view text) {
@@ -138,6 +165,7 @@ class Document {
   }
 
   static constexpr size_t kMaxNamesShown = 12;
+  static constexpr size_t kMaxFields = 1000;
   Path path_;
   std::map<Path, Field> fields_;
   size_t prefix_count_ = 0;

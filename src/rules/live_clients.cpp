@@ -113,7 +113,9 @@ std::vector<std::shared_ptr<const Stopped>> LiveClients::try_out(std::span<const
   std::vector<std::shared_ptr<const Stopped>> results;
   for (const LiveClient& client : clients) {
     std::vector<Rule> candidates;
-    for (const Record& record : table.covering(client.address)) candidates.push_back(record.rule);
+    for (const Record& record : table.covering(client.address)) {
+      if (!is_suspended(record, table.protection())) candidates.push_back(record.rule);
+    }
     auto& result = tried[candidates];
     if (!result) result = std::make_shared<Stopped>(try_usual_packets(candidates, client.address));
     results.push_back(result);

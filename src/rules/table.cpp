@@ -185,7 +185,6 @@ std::vector<Record> Table::covering(const IpAddress& address) const {
     if (entry == by_source_.end()) continue;
     for (const Slot& slot : entry->second) records.push_back(slot.to_record(entry->first));
   }
-  std::erase_if(records, [&](const Record& record) { return is_suspended(record, protection_); });
   return records;
 }
 

@@ -49,7 +49,7 @@ class Table {
   [[nodiscard]] std::optional<Record> find(const Record& key) const;
   /// In no order.
   void for_each(const std::function<void(const Record&)>& visit) const;
-  /// The rules in force for packets whose source holds the address.
+  /// The rules for packets whose source holds the address, even if they are suspended.
   [[nodiscard]] std::vector<Record> covering(const IpAddress& address) const;
   [[nodiscard]] std::vector<Record> expired(LogTime now) const;
   /// Zero if nothing expires.

@@ -28,14 +28,12 @@ def test_a_draft_that_no_gateway_had_does_not_let_key_headers_change_their_order
         assert mesh.runs("pay") == 1
 
 
-@pytest.mark.open_bug("the command line loses a pattern's outer brackets")
 def test_a_pattern_in_brackets_is_stored_as_it_was_typed():
     mesh, agent = Mesh().up(), "[object Object]"
     mesh.must("rules add drop requests header User-Agent '[*]'")
     require(until(lambda: mesh.ask(headers={"User-Agent": agent}).status == 403, 10), "the rule is not in force")
     honest = mesh.ask(headers={"User-Agent": "shop/1.0"})
-    with excused_if(honest.label == "403 blocked"):
-        assert honest.status == 200
+    assert honest.status == 200
 
 
 @pytest.mark.open_bug("rules know a credential's header only by the words in its name")
@@ -47,7 +45,6 @@ def test_no_rule_keeps_the_value_of_a_header_that_is_listed_as_a_credential():
         assert "live-4711" not in Path("rules.txt").read_text()
 
 
-@pytest.mark.open_bug("a backup has the time that a rule has left, and not when it was made")
 def test_a_restore_brings_back_no_protection_that_has_expired():
     mesh, source = Mesh().up(), "100.70.1.2"
     mesh.must("rules add drop 100.70.0.0/16")
@@ -57,11 +54,9 @@ def test_a_restore_brings_back_no_protection_that_has_expired():
     require(not mesh.router.answers_syn(1, source), "the protection has not expired")
     mesh.must("rules restore rules.txt")
     passes = until(lambda: mesh.router.answers_syn(1, source), 3)
-    with excused_if(until(lambda: "100.70.1.0" not in mesh.must("rules list"), 15, 0.5)):
-        assert not passes
+    assert not passes
 
 
-@pytest.mark.open_bug("explain answers from the store, which the sites do not follow during a hold")
 def test_explain_does_not_say_that_a_blocked_address_passes_during_a_hold():
     mesh, source = Mesh().up(), "100.70.1.2"
     mesh.must("rules add drop 100.70.0.0/16")
@@ -72,8 +67,7 @@ def test_explain_does_not_say_that_a_blocked_address_passes_during_a_hold():
     time.sleep(2)
     assert not mesh.router.answers_syn(1, source)
     code, text = mesh.ctl(f"explain {source}")
-    with excused_if("no rule decides" in text):
-        assert code != 0 or "passes" not in text or "hold" in text.lower(), text
+    assert code != 0 or "passes" not in text or "hold" in text.lower(), text
 
 
 @pytest.mark.open_bug("a pin is kept by the neighbour's name alone")

@@ -116,19 +116,17 @@ def test_a_gateway_that_restarts_without_controllers_brings_no_old_request_rules
 
 
 def test_a_gateway_that_reaches_only_the_site_serves_until_it_misses_a_request_rule():
-    mesh = Mesh(THREE_ORIGINS).up()
-    client = mesh.client_of("a1")
-    routes = "; ".join(f"ip route %(verb)s blackhole {mesh.address[name]}" for name in ("b1", "c1", "c-1"))
-    sh(routes % {"verb": "add"}, "a1")
-    mesh.must("rules add drop 11.0.0.1")
+    mesh = Mesh().up()
+    client = mesh.client()
+    sh(f"ip -n a1 route add blackhole {mesh.address['c-1']}; ip -n c-1 route add blackhole {mesh.address['a1']}")
+    require(until(lambda: mesh.ctl("rules add drop 11.0.0.1").code == 0, 30), "no rule is acknowledged")
     time.sleep(2)
     assert client.ask("/closed").status == 200
     mesh.must("rules add drop requests path /closed")
     time.sleep(2)
-    assert client.ask("/closed", timeout=3).status != 200
-    sh(routes % {"verb": "del"}, "a1")
-    mesh.await_service()
-    assert mesh.client_of("a1").ask("/closed").label == "403 blocked"
+    assert client.ask("/closed", timeout=3).label == "503 gateway_busy"
+    sh(f"ip -n a1 route del blackhole {mesh.address['c-1']}; ip -n c-1 route del blackhole {mesh.address['a1']}")
+    assert mesh.await_service().ask("/closed").label == "403 blocked"
 
 
 def test_a_store_that_was_founded_by_force_overwrites_no_good_backup_and_repeats_no_version():

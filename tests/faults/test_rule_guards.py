@@ -8,6 +8,7 @@ from rig.client import tally
 from rig.mesh import Mesh
 from rig.network import link
 from rig.shell import background, now, paced, require, sh, together, until
+from test_countries import mmdb
 
 
 def sources(mesh, name):
@@ -77,3 +78,30 @@ def test_a_list_that_takes_twenty_seconds_to_spread_withdraws_no_site():
     print(f"every site had it after {arrived} s; none announced from {dark[:1]} to {dark[-1:]} s; payments: {answers}")
     require(arrived, "the list took over 29 s to spread")
     assert (len(dark), answers) == (0, {"200": 150})
+
+
+def test_a_country_keeps_its_ipv6_networks_when_a_timer_syncs_with_an_older_profile():
+    """The timer's copy of the user's profile is from before the mesh had IPv6."""
+    mesh = Mesh(ipv6=True)
+    mesh.router.ipv6 = False
+    mesh.init()
+    sh("cp -r profiles/admin timer")
+    mesh.router.ipv6 = True
+    mesh.up()
+    antarctica = {"country": {"iso_code": "AQ"}}
+    Path("geo.mmdb").write_bytes(mmdb({"11.0.0.0/16": antarctica, "3fff:a::/32": antarctica}, 6))
+    mesh.must("rules sync embargo geo.mmdb --select AQ")
+    require(len(sources(mesh, "embargo")) == 2, "the first sync lacks a family")
+    print(sh(f"{mesh.program} --config timer rules sync embargo geo.mmdb --select AQ || true"))
+    time.sleep(2)
+    assert (sources(mesh, "embargo"), mesh.client("3fff:a::2").ask_once(timeout=2).status) == (["11.0.0.0/16", "3fff:a::/32"], 0)
+
+
+def test_a_suspended_block_is_explained_and_can_be_removed():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 11.0.5.5")
+    mesh.must("rules add --list protected allow 11.0.0.0/16")
+    explained = mesh.json("explain 11.0.5.5")
+    assert (explained["verdict"], [rule["effect"] for rule in explained["rules"]]) == ("allow", ["outranked", "decides"])
+    mesh.must("rules remove 11.0.5.5")
+    assert not sources(mesh, "manual")

@@ -222,6 +222,36 @@ TEST(ListFile, AGuessAtTheNextColumnWidensNoEntry) {
   EXPECT_EQ(read("first_ip,last_ip\n11.0.0.0,11.0.0.255\n"), "11.0.0.0/24");
 }
 
+TEST(ListFile, NoEntryIsTakenForATitle) {
+  EXPECT_EQ(read("Botnet #1:11.0.1.0-11.0.1.255\nBad net:11.0.3.0-11.0.3.255\n"), "11.0.1.0/24 11.0.3.0/24");
+  EXPECT_EQ(read("Device,IP\n10\" tablet,11.0.0.1\nphone,11.0.0.2\n"), "11.0.0.1/32 11.0.0.2/32");
+  for (const std::string first : {"Bad net:11.0.1.0-11.0.1.2555", "drop 11.0.0.1", "drop 2001:db8::1"})
+    expect_refusal(first + "\n11.0.0.2\n", "", "line 1");
+}
+
+TEST(ListFile, ALengthInAFieldOfItsOwnIsUsedOrAskedAbout) {
+  for (const std::string_view file :
+       {R"([{"network": "11.1.0.0", "prefix_length": 16}])",
+        R"([{"ip": "11.1.0.0", "netmask": "255.255.0.0"}])",
+        R"({"nftables": [{"set": {"elem": [{"prefix": {"addr": "11.1.0.0", "len": 16}}]}}]})"})
+    EXPECT_EQ(read(file), "11.1.0.0/16") << file;
+  expect_refusal(R"([{"ip": "11.1.0.0", "bits": 16}])", "", "the field 'bits'");
+  EXPECT_EQ(read(R"([{"ip": "11.1.0.7", "length": 20}])"), "11.1.0.7/32");
+  expect_refusal("network,owner,prefix_length\n11.1.0.0,y,16\n", "", "--column 1-3");
+  EXPECT_EQ(read("network,owner,prefix_length\n11.1.0.0,y,16\n", "1-3"), "11.1.0.0/16");
+  expect_refusal("IP,CIDR\n11.0.0.7,/24\n11.1.0.0,/16\n", "", "--column 1-2");
+}
+
+TEST(ListFile, OrdinaryExportsAreRead) {
+  const std::vector<std::pair<std::string_view, std::string_view>> files = {
+      {"\"@timestamp\",\"source.ip\"\n\"Jan 8\",11.0.0.1\n\"Jan 9\",11.0.0.2\n", "source.ip"},
+      {"Bad net:11.0.0.1-11.0.0.1\nAcme, Inc:11.0.0.2-11.0.0.2\n", ""},
+      {"11.0.0.1 # same actor as 12.0.0.5, 12.0.0.9\n11.0.0.2\n", ""},
+      {"#,IP,Reporter\n1,11.0.0.1,12.0.0.1\n2,11.0.0.2,12.0.0.1\n", "IP"},
+      {R"({"asn":64500,"prefixes":["11.0.0.1/32","11.0.0.2/32"]})", ""}};
+  for (const auto& [file, column] : files) EXPECT_EQ(read(file, column), "11.0.0.1/32 11.0.0.2/32") << file;
+}
+
 TEST(ListFile, ACloudsRangesAreReadWhole) {
   constexpr std::string_view kRanges = R"({
   "syncToken": "1700000000",

@@ -4,6 +4,6 @@
 
 **Cause.** `get_explanation` (`src/rollout/api/reads.cpp`) answers from the new, empty store.
 
-**Fix.** It is not fixed yet.
+**Fix.** `explain` is refused during a hold, and says why. It costs nothing.
 
 **Test.** `test_explain_does_not_say_that_a_blocked_address_passes_during_a_hold` in `tests/faults/test_operators_edits.py`.

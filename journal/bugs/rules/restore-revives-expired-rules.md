@@ -4,6 +4,6 @@
 
 **Cause.** `write_backup` (`src/rules/backup.cpp`) writes the time that a rule has left, and nothing says when that was.
 
-**Fix.** It is not fixed yet.
+**Fix.** A backup with expiring rules has a comment with its time, and a restore takes its age off them. The format is unchanged. Older backups restore as before. The cost is that time in which the controllers were down counts here.
 
 **Test.** `test_a_restore_brings_back_no_protection_that_has_expired` in `tests/faults/test_operators_edits.py`.

@@ -105,7 +105,7 @@ void get_backup(const Routes& routes, const Call& call) {
   inspect(
       call,
       [response, now = call.leader.clock()](const Book& book) {
-        response->body = rules::write_backup(book, now);
+        response->body = rules::write_backup(book, now, std::time(nullptr));
         if (response->body.size() <= http::kMaxBodyBytes) return;
         // So that it fits through the mesh. The controller that was called expands it.
         *response = {.content_type = rules::kCompressedBackupType,
@@ -169,7 +169,8 @@ Json explain(const Book& book, const rules::PacketFacts& packet, filter::Verdict
   // Of several lists' rules for one Match, sites have only the first.
   std::vector<rules::Rule> enforced;
   for (const Record& record : records) {
-    if (std::ranges::count(enforced, record.rule.match, &rules::Rule::match) == 0)
+    if (!is_suspended(record, book.table().protection()) &&
+        std::ranges::count(enforced, record.rule.match, &rules::Rule::match) == 0)
       enforced.push_back(record.rule);
   }
   rules::Outcome outcome = rules::judge(enforced, packet);
@@ -210,6 +211,10 @@ void add_provenance(Json& rule, const Leader& leader, const node::Node& node) {
 }
 
 void get_explanation(const node::Node& node, const Call& call) {
+  if (call.leader.is_on_hold()) {
+    return call.respond(
+        Response::error(409, "the rules are on hold: sites enforce rules that the store has lost"));
+  }
   const std::string line = call.request.parameter("address") + " " + call.parameters.text("packet");
   const auto packet = rules::parse_packet(line, node.config().services.front().endpoint.port);
   const filter::Verdict first_stage = filter::header_verdict(node.config(), packet);

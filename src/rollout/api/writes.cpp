@@ -163,10 +163,10 @@ void restore(const Call& call) {
   Submission submission = make_submission(call, kRestore);
   submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body] {
     const std::string file = rules::expand_backup(body);
-    Edit edit = rules::read_backup(file);
+    Edit edit = rules::read_backup(file, std::time(nullptr));
     edit.force = options.force;
     edit.dry_run = options.dry_run;
-    if (edit.records.empty() && !edit.force && file.find(rules::kNoRulesLine) == std::string::npos)
+    if (edit.lists.empty() && !edit.force && file.find(rules::kNoRulesLine) == std::string::npos)
       throw InputError("the backup has no rules; force it to empty every list");
     return edit;
   };
