@@ -9,9 +9,9 @@ using Rest = ClientConnection::Rest;
 using enum Work::Kind;
 
 /// A feed may keep its client behind for good. Once that client's pace is known, a backlog that it would
-/// take within kBriefBacklog is left for the hold to end.
+/// take within kBriefBacklog is left for the hold to end. A longer one gets a small buffer, and so shrinks.
 constexpr Duration kUntilPaceIsKnown = 5s;
-constexpr Duration kBriefBacklog = 3s;
+constexpr Duration kBriefBacklog = 1s;
 
 Work work_of(const Seat& seat, Instant begun_before, const Server::CanPark& can_park) {
   ClientConnection& connection = *seat.connection;
@@ -43,12 +43,13 @@ Work Server::noted_work(const CanPark& can_park) {
     const Work work =
         seat.connection && seat.number == noted.number ? work_of(seat, noted_at_, can_park) : Work();
     if (!work) continue;
-    const Stream& client = seat.connection->client();
+    Stream& client = seat.connection->client();
     if (!noted.taken_bytes) noted.taken_bytes = client.acknowledged_bytes();
     if (work.kind == backlog && waited >= kUntilPaceIsKnown && !seat.connection->is_idle()) {
       const double pace =
           static_cast<double>(client.acknowledged_bytes() - *noted.taken_bytes) / to_seconds(waited);
       if (static_cast<double>(client.unacknowledged_bytes()) <= pace * to_seconds(kBriefBacklog)) continue;
+      client.narrow();
     }
     noted_.push_back(noted);
     most = std::max(most, work);
