@@ -120,6 +120,19 @@ def test_rules_judge_requests_that_the_gateway_would_answer_itself():
     assert until(lambda: labels() == ["403 blocked"] * 2, 5)
 
 
+def test_a_source_that_only_sends_bad_keys_is_limited_at_the_sites():
+    mesh = Mesh().up()
+    client = mesh.client(ATTACKER)
+
+    def is_limited():
+        if ATTACKER in mesh.ctl("rules list --list abusers").text:
+            return True
+        for _ in range(30):
+            if client.ask(headers={"Idempotency-Key": ""}, timeout=2).headers["Connection"] == "close":
+                break
+    assert until(is_limited, 60)
+
+
 def test_refused_requests_do_not_fill_the_ledgers_disk_through_the_access_log():
     mesh = Mesh(extra='[gateway]\naccess_log = "access.log"\n')
     sh("mount -t tmpfs -o size=64m,mode=700 tmpfs state-a1")

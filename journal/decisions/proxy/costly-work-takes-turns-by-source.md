@@ -15,6 +15,4 @@ and rests for three times as long if requests are queued. So nobody is refused, 
 
 **Cost.** Clients behind the same address as an attacker wait with him, and that wait is not part of the 2 s in which a refusal comes. An attacker who stays connected keeps the spare time busy.
 
-**Left.** A compressed gRPC message is still searched in one step, of up to 16 MiB. A rest follows such a step, but it delays others once.
-
 **Tests.** tests/faults/test_costly_requests.py and `Pacing.*`.

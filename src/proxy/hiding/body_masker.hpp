@@ -47,11 +47,12 @@ class BodyMasker {
     return input_.size() + text_.size() + output_.size() + content_.held_bytes();
   }
   [[nodiscard]] size_t input_bytes() const { return input_bytes_; }
-  [[nodiscard]] size_t decoded_bytes() const { return decoded_text_ + archives().decoded_bytes(); }
+  [[nodiscard]] size_t decoded_bytes() const { return decoded_text_ + content_.decoded_bytes(); }
   /// What its decoders take besides.
   [[nodiscard]] size_t decoder_bytes() const {
-    return (decoder_ ? decoder_->memory_bytes() : 0) + content_.archives().decoder_bytes();
+    return (decoder_ ? decoder_->memory_bytes() : 0) + unpacking_bytes();
   }
+  [[nodiscard]] size_t unpacking_bytes() const { return content_.unpacking_bytes(); }
   [[nodiscard]] const ArchiveSearch& archives() const { return content_.archives(); }
 
  private:

@@ -12,8 +12,6 @@ namespace {
 // A message's flags.
 constexpr std::uint8_t kCompressed = 0x01;
 constexpr std::uint8_t kKnownFlags = 0x83;
-/// Four times what gRPC's clients take by default.
-constexpr size_t kMaxCompressedMessageBytes = size_t{16} << 20;
 
 bool has_known_flags(char flags) {
   return (flags & ~kKnownFlags & 0xff) == 0;
@@ -65,19 +63,6 @@ bool may_meet_range(const Head& request, const Head& answer) {
   return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kSmallBodyBytes;
 }
 
-/// The search of base64 takes many times the memory of its part.
-std::string masked_in_parts(TextMasker& masker, std::string_view text) {
-  constexpr size_t kPartBytes = size_t{64} << 10;
-  std::string masked;
-  do {
-    std::string part(text.substr(0, kPartBytes));
-    text.remove_prefix(part.size());
-    masker.mask(part, text.empty());
-    masked += part;
-  } while (!text.empty());
-  return masked;
-}
-
 }  // namespace
 
 bool is_byte_range(const Head& answer) {
@@ -122,7 +107,7 @@ void ContentMasker::fix_length() {
 }
 
 bool ContentMasker::mask(std::string& part, bool is_last) {
-  text_.options.has_checksum = archives_.has_checksum();
+  if (!compressed_) text_.options.has_checksum = archives_.has_checksum();
   return search(part, is_last) && !text_.is_spoiled();
 }
 
@@ -151,6 +136,7 @@ bool ContentMasker::search_base64_frames(std::string& part, bool is_last) {
 }
 
 bool ContentMasker::search_bytes(std::string& part, bool is_last) {
+  if (compressed_) return search_messages(part, is_last);
   if (is_framed_) leave_out_compressed(part);
   if (!archives_.step(part, is_last)) return false;
   const bool ends_message = is_framed_ && unread_ahead_ == 0 && header_ahead_.empty() && !is_busy();
@@ -160,10 +146,16 @@ bool ContentMasker::search_bytes(std::string& part, bool is_last) {
     text_.mask(part, is_last);
     return true;
   }
-  std::string out;
-  if (!mask_messages(part, out) || (is_last && held_.size() > kMessageHeaderBytes)) return false;
-  part = std::move(out);
-  if (!is_last) return true;
+  messages_ = std::exchange(part, {});
+  unread_messages_ = messages_;
+  return search_messages(part, is_last);
+}
+
+bool ContentMasker::search_messages(std::string& part, bool is_last) {
+  if ((compressed_ && !step_compressed(part)) || !mask_messages(unread_messages_, part)) return false;
+  if (!compressed_) std::string().swap(messages_);
+  if (!is_last || is_busy()) return true;
+  if (held_.size() > kMessageHeaderBytes) return false;
   std::string rest = std::exchange(held_, {});
   text_.mask(rest, true);
   part += rest;
@@ -185,8 +177,8 @@ void ContentMasker::leave_out_compressed(std::string_view part) {
   }
 }
 
-bool ContentMasker::mask_messages(std::string_view input, std::string& out) {
-  while (!input.empty()) {
+bool ContentMasker::mask_messages(std::string_view& input, std::string& out) {
+  while (!input.empty() && !compressed_) {
     if (unread_ == 0) {
       if (held_.empty() && !has_known_flags(input[0])) {  // an error page
         is_framed_ = false;
@@ -201,7 +193,7 @@ bool ContentMasker::mask_messages(std::string_view input, std::string& out) {
       if (held_.append(more).size() < kMessageHeaderBytes) break;
       unread_ = message_length(held_);
       if ((held_[0] & kCompressed) == 0 || unread_ == 0) out += std::exchange(held_, {});
-      if (!held_.empty() && unread_ > kMaxCompressedMessageBytes) return false;
+      if (!held_.empty() && unread_ > CompressedMessage::kMaxBytes) return false;
       continue;
     }
     std::string part(input.substr(0, unread_));
@@ -212,45 +204,36 @@ bool ContentMasker::mask_messages(std::string_view input, std::string& out) {
       out += part;
     } else {
       held_ += part;
-      if (unread_ == 0 && !finish_compressed(out)) return false;
+      if (unread_ == 0 && !begin_compressed()) return false;
     }
   }
   return true;
 }
 
-// Each message says for itself whether it is compressed, so one that names an address can leave plain.
-bool ContentMasker::finish_compressed(std::string& out) {
-  const std::string message = std::exchange(held_, {});
-  const std::unique_ptr<Decoder> decoder = Decoder::of(message_coding_);
+bool ContentMasker::begin_compressed() {
+  std::unique_ptr<Decoder> decoder = Decoder::of(message_coding_);
   if (!decoder) return false;
-  std::string_view input = std::string_view(message).substr(kMessageHeaderBytes);
-  std::string text;
-  while (decoder->step(input, text) == Decoder::Step::went_on) {
-    if (text.size() > kMaxCompressedMessageBytes) return false;
-  }
-  if (!decoder->is_complete() || !input.empty() || !search_archives_in(text)) return false;
-  const size_t edits_before = text_.edits();
-  masked_in_parts(text_, decoder->take_aside());
-  text = masked_in_parts(text_, text);
-  if (text_.edits() == edits_before) {
+  compressed_ = std::make_unique<CompressedMessage>(*hider_, *viewer_, std::move(decoder),
+                                                    std::string_view(held_).substr(kMessageHeaderBytes));
+  return true;
+}
+
+// Each message says for itself whether it is compressed, so one that names an address can leave plain.
+bool ContentMasker::step_compressed(std::string& out) {
+  const size_t decoded_before = compressed_->decoded_bytes();
+  if (!compressed_->step(text_)) return false;
+  decoded_in_messages_ += compressed_->decoded_bytes() - decoded_before;
+  if (!compressed_->is_done()) return true;
+  const std::unique_ptr<CompressedMessage> searched = std::move(compressed_);
+  const std::string message = std::exchange(held_, {});
+  if (!searched->has_changed()) {
     out += message;
     return true;
   }
   out += static_cast<char>(message[0] & ~kCompressed);
-  append_little_endian(out, __builtin_bswap32(text.size()), 4);
-  out += text;
+  append_little_endian(out, __builtin_bswap32(searched->masked().size()), 4);
+  out += searched->masked();
   return !has_fixed_length_;
-}
-
-// In one go, like the rest of a compressed message, and so within the same limit.
-bool ContentMasker::search_archives_in(std::string message) {
-  ArchiveSearch archives(*hider_, *viewer_);
-  do {
-    if (!archives.step(message, true) || archives.decoded_bytes() > kMaxCompressedMessageBytes) return false;
-    text_.options.has_checksum |= archives.has_checksum();
-    message.clear();
-  } while (archives.is_busy());
-  return true;
 }
 
 }  // namespace seawall::proxy

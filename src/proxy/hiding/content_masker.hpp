@@ -4,6 +4,7 @@
 
 #include "proxy/hiding/archive_search.hpp"
 #include "proxy/hiding/base64_frames.hpp"
+#include "proxy/hiding/compressed_message.hpp"
 
 namespace seawall::proxy {
 
@@ -22,15 +23,21 @@ class ContentMasker {
   /// As TextMasker::mask. False if the part cannot be searched, or an address cannot be taken out of it.
   bool mask(std::string& part, bool is_last);
   /// Whether it has more to do before it needs another part. Give it empty ones until then.
-  [[nodiscard]] bool is_busy() const { return archives_.is_busy(); }
+  [[nodiscard]] bool is_busy() const { return archives_.is_busy() || compressed_ != nullptr; }
   /// From now on, every byte keeps its place.
   void fix_length();
 
   [[nodiscard]] bool has_changed() const { return text_.has_changed(); }
   [[nodiscard]] bool has_fixed_length() const { return has_fixed_length_; }
   [[nodiscard]] size_t held_bytes() const {
-    return held_.size() + archives_.held_bytes() + (base64_frames_ ? base64_frames_->held_bytes() : 0);
+    return held_.size() + messages_.size() + archives_.held_bytes() +
+           (base64_frames_ ? base64_frames_->held_bytes() : 0);
   }
+  /// What archives and a compressed message take while they are searched.
+  [[nodiscard]] size_t unpacking_bytes() const {
+    return archives_.decoder_bytes() + (compressed_ ? compressed_->memory_bytes() : 0);
+  }
+  [[nodiscard]] size_t decoded_bytes() const { return archives_.decoded_bytes() + decoded_in_messages_; }
   [[nodiscard]] const ArchiveSearch& archives() const { return archives_; }
 
  private:
@@ -38,9 +45,11 @@ class ContentMasker {
   bool search_bytes(std::string& part, bool is_last);
   bool search_base64_frames(std::string& part, bool is_last);
   void leave_out_compressed(std::string_view part);
-  bool mask_messages(std::string_view input, std::string& out);
-  bool finish_compressed(std::string& out);
-  bool search_archives_in(std::string message);
+  bool search_messages(std::string& part, bool is_last);
+  /// Stops behind a compressed message.
+  bool mask_messages(std::string_view& input, std::string& out);
+  bool begin_compressed();
+  bool step_compressed(std::string& out);
 
   const Hider* hider_;
   const Viewer* viewer_;
@@ -56,6 +65,10 @@ class ContentMasker {
   std::uint64_t unread_ = 0;  // of the present message
   std::string header_ahead_;  // the same two before the search of archives, which holds bytes back
   std::uint64_t unread_ahead_ = 0;
+  std::unique_ptr<CompressedMessage> compressed_;  // in held_
+  std::string messages_;                           // the part that it ended in
+  std::string_view unread_messages_;
+  size_t decoded_in_messages_ = 0;
 };
 
 }  // namespace seawall::proxy

@@ -53,7 +53,7 @@ class DecoderMemory {
     co_return is_free(kRoomForRequests);
   }
   Task<bool> follow(Fiber& fiber, const BodyMasker& masker) {
-    return follow(fiber, masker.decoder_bytes(), masker.archives().decoder_bytes());
+    return follow(fiber, masker.decoder_bytes(), masker.unpacking_bytes());
   }
 
  private:
