@@ -48,14 +48,19 @@ bool is_made_of(std::string_view word, std::string_view punctuation) {
   });
 }
 
+std::string header_name(const std::string& text) {
+  std::string name = absl::AsciiStrToLower(text);
+  std::ranges::replace(name, '_', '-');
+  return name;
+}
+
 std::optional<RequestField> take_field(std::string_view word, std::string_view& rest) {
   const auto* name = std::ranges::find(kFields, word);
   if (name == kFields.end()) return std::nullopt;
   RequestField field{static_cast<Kind>(name - kFields.begin())};
   if (field.kind == Kind::header || field.kind == Kind::without) {
-    field.header = absl::AsciiStrToLower(take_word(rest, word));
+    field.header = header_name(take_word(rest, word));
     if (!is_made_of(field.header, "-_.")) throw InputError("'{}' needs a header's name, with no colon", word);
-    std::ranges::replace(field.header, '_', '-');
   }
   return field;
 }
@@ -63,6 +68,10 @@ std::optional<RequestField> take_field(std::string_view word, std::string_view& 
 bool may_hold_credential(std::string_view header) {
   constexpr std::array kParts = {"auth", "key", "token", "secret", "cookie", "signature", "password"};
   return std::ranges::any_of(kParts, [&](const char* part) { return absl::StrContains(view(header), part); });
+}
+
+[[noreturn]] void refuse_credential(std::string_view header) {
+  throw InputError("{} may hold a credential, which no rule keeps; use 'account'", quote(header));
 }
 
 std::string path_pattern(const std::string& text) {
@@ -87,8 +96,7 @@ std::string canonical_value(const RequestField& field, const std::string& text) 
     case Kind::path:
       return path_pattern(text);
     case Kind::header:
-      if (text != "*" && may_hold_credential(field.header))
-        throw InputError("{} may hold a credential, which no rule keeps; use 'account'", quote(field.header));
+      if (text != "*" && may_hold_credential(field.header)) refuse_credential(field.header);
       return text;
     case Kind::ja4:
       if (text.size() != 36 && text.find('*') == std::string::npos)
@@ -174,6 +182,14 @@ bool RequestMatch::is_sweeping() const {
            (field.kind == Kind::path && value.ends_with('*') && matches_pattern(value, "/")) ||
            (field.kind == Kind::from && value.ends_with("/0"));
   });
+}
+
+void RequestMatch::require_no_value_of(const std::vector<std::string>& credential_headers) const {
+  for (const auto& [field, value] : conditions) {
+    if (field.kind == Kind::header && value != "*" &&
+        std::ranges::count(credential_headers, field.header, header_name) > 0)
+      refuse_credential(field.header);
+  }
 }
 
 std::string_view without_comment(std::string_view line) {

@@ -40,6 +40,8 @@ struct RequestMatch {
   [[nodiscard]] RequestKey key() const;
   /// Whether it holds for all the requests of a service.
   [[nodiscard]] bool is_sweeping() const;
+  /// Throws InputError if it would keep a value of one of these. parse() knows only the usual names.
+  void require_no_value_of(const std::vector<std::string>& credential_headers) const;
 };
 
 /// Up to the first # outside double quotes.

@@ -36,13 +36,12 @@ def test_a_pattern_in_brackets_is_stored_as_it_was_typed():
     assert honest.status == 200
 
 
-@pytest.mark.open_bug("rules know a credential's header only by the words in its name")
 def test_no_rule_keeps_the_value_of_a_header_that_is_listed_as_a_credential():
     mesh, header = Mesh(extra=SETTINGS + 'credential_headers = ["X-Merchant"]\n').up(), "X-Merchant"
     added = mesh.ctl(f"rules add drop requests header {header} live-4711")
     mesh.must("rules backup rules.txt")
-    with excused_if(added.code == 0):
-        assert "live-4711" not in Path("rules.txt").read_text()
+    assert added.code == 2 and "use 'account'" in added.text
+    assert "live-4711" not in Path("rules.txt").read_text()
 
 
 def test_a_restore_brings_back_no_protection_that_has_expired():

@@ -6,6 +6,7 @@
 #include "rollout/api/routes.hpp"
 #include "rules/backup.hpp"
 #include "rules/list_file.hpp"
+#include "rules/request_match.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rollout::api {
@@ -114,7 +115,14 @@ Edit make_edit(const Call& call, Edit::Kind kind, std::string_view list = "") {
   return edit;
 }
 
-void change(const Call& call) {
+std::vector<std::string> credential_headers(const config::MeshConfig& mesh) {
+  std::vector<std::string> names;
+  for (const auto& [service, settings] : mesh.gateway.services)
+    std::ranges::copy(settings.keys.credential_fields, std::back_inserter(names));
+  return names;
+}
+
+void change(const Routes& routes, const Call& call) {
   const bool replaces = call.parameters.flag("replace");
   Edit edit = make_edit(call, replaces ? Edit::Kind::sync : Edit::Kind::change,
                         call.parameters.text("list", kDefaultList));
@@ -124,9 +132,13 @@ void change(const Call& call) {
   const std::string first_line = body.substr(0, std::min<size_t>(body.find_first_of("\r\n"), 120));
   const bool is_one_line = first_line.size() + 2 >= body.size();
   Submission submission = make_submission(call, is_one_line ? meaning + ": " + first_line : meaning, meaning);
-  submission.make_edit = [edit, body]() mutable {
+  submission.make_edit = [edit, body, secret = credential_headers(routes.node().config())]() mutable {
     edit.records = rules::parse_changes(body);
     if (edit.records.empty()) throw InputError("there are no changes in the body");
+    for (const rules::Record& record : edit.records) {
+      if (record.request && !record.remove)
+        rules::RequestMatch::parse(record.request.text()).require_no_value_of(secret);
+    }
     return std::move(edit);
   };
   submit(call.leader, std::move(submission), Reply(call));
@@ -226,7 +238,8 @@ void undo(const Routes& routes, const Call& call) {
 
 void add_write_routes(Routes& routes) {
   const std::string list_path = std::string(kListsPath) + "*";
-  routes.add("POST", "/v1/rules/changes", write_parameters({"list", "strict", "replace"}), change);
+  routes.add("POST", "/v1/rules/changes", write_parameters({"list", "strict", "replace"}),
+             std::bind_front(change, std::cref(routes)));
   routes.add("PUT", list_path, write_parameters({"rule", "column"}), sync);
   routes.add("DELETE", list_path, write_parameters({}), clear);
   routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
