@@ -132,7 +132,7 @@ void GatewayEnd::receive(const mesh::Peer& from, const Envelope& envelope) {
   claimant_->receive(from, envelope);
   if (envelope.kind == Kind::survey_reply) surveys_.receive(from.id, envelope.body);
   if (envelope.kind == Kind::sightings) {
-    owners_.receive(envelope.body);
+    owners_.receive(from.id, envelope.body);
     brief_owners();
   }
   if (envelope.kind == Kind::tally && from.id == node_.self().id)
@@ -226,9 +226,10 @@ std::string GatewayEnd::who_may_send(const Attempts& attempts, const std::set<st
           name);
     }
     return fmt::format(
-        "{0} is out of reach and may yet send the request. Start it again, or make sure that it has ended, "
-        "look in "
-        "the application's records once more, and add --stopped {0}",
+        "{0} is out of reach, or was on another host then, and may yet send the request. Start it again "
+        "where "
+        "it ran, or make sure that it has ended there, look in the application's records once more, and add "
+        "--stopped {0}",
         name);
   }
   return {};

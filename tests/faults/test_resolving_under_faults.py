@@ -59,7 +59,6 @@ def pay_after_an_error(mesh, status, first_body):
     return client
 
 
-@pytest.mark.open_bug("a gateway's earlier run counts as ended once another has its name")
 def test_a_key_is_not_freed_while_the_replaced_host_of_its_gateway_may_send_it():
     mesh, body = three_origins(), b"x" * 800
     client = mesh.client_of("c1")
@@ -83,8 +82,7 @@ def test_a_key_is_not_freed_while_the_replaced_host_of_its_gateway_may_send_it()
     heal("c1")
     until(lambda: not is_queued(), 40)
     time.sleep(1)
-    with excused_if(is_freed and mesh.runs("pay") == 2):
-        assert mesh.runs("pay") <= 1
+    assert not is_freed and mesh.runs("pay") <= 1
 
 
 @pytest.mark.open_bug("one voter's stale error is enough for a mismatch")

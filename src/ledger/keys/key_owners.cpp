@@ -1,6 +1,7 @@
 #include "ledger/keys/key_owners.hpp"
 
 #include "ledger/key_owners.pb.h"
+#include "ledger/keys/earlier_runs.hpp"
 #include "mesh/run_id.hpp"
 
 namespace seawall::ledger {
@@ -20,6 +21,9 @@ void advance(KeyOwners::Run& run, ipc::ShardId shard) {
 
 KeyOwners::KeyOwners(node::Node& node, Station& station) : node_(node), station_(station) {
   runs_[node.mesh().run().value].gateway = node.self().name;
+  for (const Path& folder : {node.directories().state, node.directories().runtime})
+    ended_[node.self().id].merge(
+        follow_earlier_runs(folder, node.self().address.to_string(), node.mesh().run().value));
 }
 
 void KeyOwners::note_shard(ipc::ShardId shard) {
@@ -31,8 +35,9 @@ void KeyOwners::report_now() {
   tick(Clock::now());
 }
 
-void KeyOwners::receive(std::string_view body) {
+void KeyOwners::receive(NodeId from, std::string_view body) {
   const Sightings sightings = parse<Sightings>(body).value_or(Sightings());
+  ended_[from].insert(sightings.earlier_runs().begin(), sightings.earlier_runs().end());
   for (const Sightings::Run& seen : sightings.runs()) {
     Run& run = runs_[seen.run()];
     run.gateway = seen.gateway();
@@ -61,7 +66,8 @@ void KeyOwners::tick(Instant now) {
     if (peer != by_name.end() && peer->second->run.value != number)
       run.successor_heard = peer->second->last_heard;
   }
-  if (now < next_report_) return;
+  const size_t reachable = std::ranges::count_if(peers, &mesh::Peer::reachable);
+  if (std::exchange(reachable_, reachable) >= reachable && now < next_report_) return;
   next_report_ = now + kReportPeriod;
   for (const auto& [number, run] : runs_) {
     if (run.seen == Instant() || now - run.seen > kRemembered) continue;
@@ -71,6 +77,7 @@ void KeyOwners::tick(Instant now) {
     seen.set_silent_ms(std::max(now - run.seen, Duration()) / 1ms);
     seen.mutable_generations()->Assign(run.generations.begin(), run.generations.end());
   }
+  for (const std::uint64_t run : ended_[node_.self().id]) sightings.add_earlier_runs(run);
   peers.pop_back();
   const std::string message = wrap(Kind::sightings, sightings);
   for (const mesh::Peer& peer : peers) {
@@ -92,18 +99,21 @@ bool KeyOwners::is_live(std::uint64_t number, const Run& run) const {
   if (number == node_.mesh().run().value) return true;
   const mesh::Peer* peer = node_.mesh().find_peer(config::node_id(run.gateway));
   return (peer != nullptr && peer->run.value == number) ||
-         (!run.is_over() && Clock::now() - run.heard < kLongestSilence);
+         (!run.is_replaced() && Clock::now() - run.heard < kLongestSilence);
 }
 
 std::optional<std::string> KeyOwners::may_be_at(std::uint64_t owner) const {
+  for (const auto& [gateway, runs] : ended_) {
+    if (std::ranges::any_of(
+            runs, [&](std::uint64_t run) { return find_owner(owner, gateway, {run}, {}).has_value(); }))
+      return std::nullopt;
+  }
   for (const auto& [number, run] : runs_) {
     if (const auto place = find_owner(owner, config::node_id(run.gateway), {number}, run.generations))
-      return place->has_ended || run.is_over() ? std::nullopt : std::optional(run.gateway);
+      return place->has_ended ? std::nullopt : std::optional(run.gateway);
   }
-  // A run from before this one's time is over if its gateway is in another.
   for (const config::Gateway* gateway : node_.config().gateways()) {
-    if (mesh::is_run_of(gateway->id, {owner}))
-      return station_.reachable(gateway->id) ? std::nullopt : std::optional(gateway->name);
+    if (mesh::is_run_of(gateway->id, {owner})) return gateway->name;
   }
   return kUnknownGateway;
 }

@@ -24,8 +24,8 @@ class KeyOwners {
     Instant successor_heard;
     std::vector<std::uint32_t> generations;  ///< By shard. The earlier ones have ended.
 
-    /// Its gateway has started again.
-    [[nodiscard]] bool is_over() const { return successor_heard > heard; }
+    /// Its gateway has started again, perhaps on another host.
+    [[nodiscard]] bool is_replaced() const { return successor_heard > heard; }
   };
 
   KeyOwners(node::Node& node, Station& station);
@@ -33,7 +33,7 @@ class KeyOwners {
   /// One of this gateway's. Every earlier process with its index has ended.
   void note_shard(ipc::ShardId shard);
   void report_now();
-  void receive(std::string_view body);
+  void receive(NodeId from, std::string_view body);
   void tick(Instant now);
 
   /// A run that nobody has heard for as long as a session lasts is left out.
@@ -48,6 +48,8 @@ class KeyOwners {
   node::Node& node_;
   Station& station_;
   std::map<std::uint64_t, Run> runs_;
+  std::map<NodeId, std::set<std::uint64_t>> ended_;  ///< As earlier_runs.hpp has told each gateway.
+  size_t reachable_ = 0;
   Instant next_report_;
 };
 
