@@ -85,7 +85,6 @@ def test_a_key_is_not_freed_while_the_replaced_host_of_its_gateway_may_send_it()
     assert not is_freed and mesh.runs("pay") <= 1
 
 
-@pytest.mark.open_bug("one voter's stale error is enough for a mismatch")
 def test_a_returning_voter_does_not_tell_a_paid_request_to_use_a_new_key():
     mesh = three_origins()
     client = pay_after_an_error(mesh, 400, b"amount=5,00")
@@ -94,13 +93,11 @@ def test_a_returning_voter_does_not_tell_a_paid_request_to_use_a_new_key():
     while now() < end:
         retries.append(client.ask(key="pay"))
         time.sleep(0.01)
-    with excused_if(set(tally(retries)) <= {"200 replay", "503 ledger_unavailable", "422 key_mismatch"}):
-        assert set(tally(retries)) <= {"200 replay", "503 ledger_unavailable"}, tally(retries)
+    assert set(tally(retries)) <= {"200 replay", "503 ledger_unavailable"}, tally(retries)
     mesh.await_ready()
     assert (client.ask(key="pay").label, mesh.runs("pay")) == ("200 replay", 2)
 
 
-@pytest.mark.open_bug("resolve acts on the first voter that has an answer")
 def test_resolve_does_not_replace_a_success_that_a_returning_voter_has_yet_to_copy():
     mesh = three_origins()
     pay_after_an_error(mesh, 502, b"amount=500")
@@ -108,12 +105,10 @@ def test_resolve_does_not_replace_a_success_that_a_returning_voter_has_yet_to_co
     until(lambda: supply_receipt(mesh).code == 0, 8, 0.01)
     mesh.await_service()
     retries = tally(mesh.ask(key="pay") for _ in range(100))
-    with excused_if(set(retries) <= {"200 replay", "201 replay"}):
-        assert retries == {"200 replay": 100}, retries
+    assert retries == {"200 replay": 100}, retries
     assert mesh.runs("pay") == 2
 
 
-@pytest.mark.open_bug("resolve reports success once one voter has the answer")
 def test_a_supplied_answer_outlives_the_gateway_that_took_the_command():
     mesh = three_origins()
     client = mesh.client_of("b1")
@@ -124,8 +119,7 @@ def test_a_supplied_answer_outlives_the_gateway_that_took_the_command():
     take_out(mesh, "a1")
     require(until(lambda: client.ask("/pay?status=502", "pay").status != 503, 20), "the ledger has no majority")
     retry = client.ask("/pay?status=502", "pay")
-    with excused_if(retry.label == "502 replay"):
-        assert said.code != 0 or retry.label == "201 replay", retry.label
+    assert said.code != 0 or retry.label == "201 replay", retry.label
     assert mesh.runs("pay") == 1
 
 

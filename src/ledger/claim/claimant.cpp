@@ -193,11 +193,9 @@ void Claimant::weigh(Case claim, Finding finding) {
   const bool may_be_stale =
       (verdict == Verdict::running || verdict == Verdict::mismatch) && is_running(*rival, is_alive);
   Move move = differs_from_step(verdict) ? walk_on(claim.walk, verdict, finding, may_be_stale) : Move();
-  // One voter's word is enough only for an answer that nobody can have set aside since.
-  if (move.kind == Move::Kind::ask_majority ||
-      (!finding.majority_heard && verdict == Verdict::replay &&
-       (rival->is_supplied() || (read_status_ && is_failure(read_status_(finding.answer)))))) {
-    if (claim.answers == Owner::Answers::of_a_majority) return conclude(claim, Verdict::unavailable, {});
+  if (move.kind == Move::Kind::ask_majority || needs_majority(verdict, finding)) {
+    if (claim.answers == Owner::Answers::of_a_majority || rival->state != State::answered)
+      return conclude(claim, Verdict::unavailable, {});
     claim.answers = Owner::Answers::of_a_majority;
     return try_claim(std::move(claim));
   }
@@ -213,6 +211,17 @@ void Claimant::weigh(Case claim, Finding finding) {
     // Even one that differs must wait, since it may follow a redirect that is still being sent.
     conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
   });
+}
+
+// One voter's word is enough only for an answer that nobody can have set aside since. A mismatch advises a
+// new key, so it must rest on nothing less.
+bool Claimant::needs_majority(Verdict verdict, const Finding& finding) const {
+  const Attempt* rival = leading_attempt(finding.rivals);
+  if (finding.majority_heard || rival == nullptr) return false;
+  if (rival->state != State::answered) return verdict == Verdict::mismatch;
+  const bool is_opened = verdict == Verdict::replay && read_status_;
+  return rival->is_supplied() ||
+         is_failure(is_opened ? read_status_(finding.answer) : stored_status(finding));
 }
 
 Move Claimant::walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const {
@@ -306,7 +315,7 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
 }
 
 void Claimant::look_up(const Key& key, Owner::OnFinding on_finding) {
-  owner_.look_up(key, std::move(on_finding), Clock::now());
+  owner_.look_up(key, std::move(on_finding), Clock::now(), Owner::Answers::of_a_majority);
   flush_.request();
 }
 

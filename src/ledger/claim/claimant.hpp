@@ -46,6 +46,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void claim(const KeyedRequest& request, std::function<void(Decision)> on_decision);
   /// Calls back as claim() does, with Verdict::unavailable.
   void refuse(std::function<void(Decision)> on_decision);
+  /// It waits for a majority, even if one voter has an answer.
   void look_up(const Key& key, Owner::OnFinding on_finding);
   /// Encrypts the answer, if the state is answered.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
@@ -90,6 +91,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
 
   void try_claim(Case claim);
   void weigh(Case claim, Finding finding);
+  [[nodiscard]] bool needs_majority(Verdict verdict, const Finding& finding) const;
   Move walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const;
   [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
   void look_for_follower(Case claim, Attempts rivals, bool is_readable);

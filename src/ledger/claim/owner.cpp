@@ -124,8 +124,8 @@ void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding
   }
 }
 
-void Owner::look_up(const Key& key, OnFinding on_finding, Instant now) {
-  start({{.key = key, .request = Request::look}}, {}, std::move(on_finding), now, Answers::of_any_voter);
+void Owner::look_up(const Key& key, OnFinding on_finding, Instant now, Answers answers) {
+  start({{.key = key, .request = Request::look}}, {}, std::move(on_finding), now, answers);
 }
 
 void Owner::read_back(const Attempt& attempt, std::function<void(bool)> on_read, Instant now) {

@@ -70,7 +70,7 @@ class Owner {
   /// Both call back once, from a later call. `attempt` has its key, binding, origin and request.
   void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
              Answers answers = Answers::of_any_voter, std::shared_ptr<Holds> holds = {});
-  void look_up(const Key& key, OnFinding on_finding, Instant now);
+  void look_up(const Key& key, OnFinding on_finding, Instant now, Answers answers = Answers::of_any_voter);
   /// Asks whether a quorum has the attempt in that state, or a later one. A full voter confirms updates that
   /// it drops, so only this shows that one is stored.
   void read_back(const Attempt& attempt, std::function<void(bool is_stored)> on_read, Instant now);

@@ -45,7 +45,7 @@ std::uint64_t KeyView::digest() const {
 }
 
 Response KeyView::describe(const ReadRequestId& read_request_id) const {
-  if (is_answered()) {
+  if (is_answered() && (finding_.majority_heard || !(is_failure(status_) || leading_->is_supplied()))) {
     const bool replays = has_answer() && is_kept_ && Keyring::covers_all_fields(leading_->binding());
     Json state{{"state", replays ? "answered" : "done"}};
     if (status_) state["status"] = *status_;
@@ -60,6 +60,7 @@ Response KeyView::describe(const ReadRequestId& read_request_id) const {
 }
 
 bool KeyView::shows(const Resolution& resolution) const {
+  if (!finding_.majority_heard) return false;
   if (resolution.state == State::released) return is_unused();
   if (resolution.state == State::done) return is_answered() && !has_answer();
   return answer_ == resolution.answer;
@@ -67,8 +68,7 @@ bool KeyView::shows(const Resolution& resolution) const {
 
 std::optional<Response> KeyView::objection(const Resolution& resolution) const {
   const auto conflict = [](std::string_view reason) { return Response::error(409, reason); };
-  // The first voter that has an answer ends a look-up.
-  if (has_answer() ? !gateway_.available() : !finding_.majority_heard)
+  if (!finding_.majority_heard || (has_answer() && !gateway_.available()))
     return Response::error(503, kNoMajority);
   if (resolution.state == State::answered && !Keyring::covers_all_fields(leading_->binding()))
     return conflict(

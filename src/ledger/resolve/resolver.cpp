@@ -56,8 +56,7 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
   void check(const Finding& finding) const {
     if (KeyView(gateway_, {}, key_, finding).shows(change_.resolution) || is_taken_by_retry(finding))
       return on_done_(key_, std::nullopt);
-    const bool is_known = finding.majority_heard || leading_attempt(finding.rivals) != nullptr;
-    on_done_(key_, is_known ? kNotAsAsked : ChangeFailure{503, kNoMajority});
+    on_done_(key_, finding.majority_heard ? kNotAsAsked : ChangeFailure{503, kNoMajority});
   }
 
   [[nodiscard]] bool is_taken_by_retry(const Finding& finding) const {
