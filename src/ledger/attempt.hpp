@@ -21,7 +21,7 @@ enum class State : std::uint8_t {
   done = 3,                ///< The application answered, but the answer is not stored.
   answered_elsewhere = 4,  ///< There is an answer, which this voter has yet to get.
   answered = 5,
-  freed = 6,  ///< It was answered, and an operator has said that it did not run.
+  freed = 6,  ///< An operator has set it aside, or put another in its place.
 };
 
 /// What an owner wants of a voter.

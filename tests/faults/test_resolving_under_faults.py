@@ -123,7 +123,6 @@ def test_a_supplied_answer_outlives_the_gateway_that_took_the_command():
     assert mesh.runs("pay") == 1
 
 
-@pytest.mark.open_bug("the first attempt's late error outranks the answer that took its place")
 def test_a_supplied_answer_is_not_displaced_by_the_error_that_a_cut_off_gateway_had():
     mesh, is_cut_off = three_origins(), threading.Event()
     near, far = mesh.client_of("a1"), mesh.client_of("c1")
@@ -143,8 +142,7 @@ def test_a_supplied_answer_is_not_displaced_by_the_error_that_a_cut_off_gateway_
     mesh.await_service()
     time.sleep(3)
     retry = near.ask(key="pay")
-    with excused_if(retry.label == "504 replay"):
-        assert retry.label == "201 replay"
+    assert retry.label == "201 replay"
     assert mesh.runs("pay") == 1
 
 

@@ -17,19 +17,21 @@ std::deque<Attempt> steps_of(const KeyChange& change) {
   const State wanted = change.resolution.state;
   std::deque<Attempt> steps;
   const auto add = [&](const Attempt& attempt, State state) { steps.emplace_back(attempt).state = state; };
-  if (wanted == State::answered || (wanted == State::done && !leading.is_open()))
-    add(successor_of(change.attempts), wanted);
+  const bool frees = wanted == State::released;
+  if (!frees) add(successor_of(change.attempts), wanted);
+  const auto is_meant = [&](const Attempt& other) {
+    if (other.is_open()) return true;
+    return frees ? other.state == State::done && (leading.is_supplied() || other.is_supplied())
+                 : other.holds_key() && other.state > State::done && other.is_supplied();
+  };
+  // An answer that its owner reports later must undo a release, but not displace a successor.
+  const auto end = [&](const Attempt& one) {
+    add(one, frees && one.is_open() ? State::released : State::freed);
+  };
   for (const Attempt& attempt : change.attempts) {
-    if (&attempt == &leading || !attempt.holds_key()) continue;
-    if (wanted != State::released) {
-      if (attempt.is_supplied() && attempt.state > State::done) add(attempt, State::freed);
-    } else if (attempt.is_open()) {
-      add(attempt, State::released);
-    } else if (attempt.state == State::done && (leading.is_supplied() || attempt.is_supplied())) {
-      add(attempt, State::freed);
-    }
+    if (&attempt != &leading && is_meant(attempt)) end(attempt);
   }
-  add(leading, leading.is_open() ? std::min(wanted, State::done) : State::freed);
+  end(leading);
   return steps;
 }
 
