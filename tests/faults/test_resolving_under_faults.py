@@ -164,7 +164,6 @@ def test_an_answer_that_is_supplied_amid_the_reloads_of_a_rename_is_replayed():
     assert mesh.runs("pay") == 1
 
 
-@pytest.mark.open_bug("only the newest voters of a range are surveyed, even while all of them copy")
 def test_the_list_of_lost_outcomes_is_whole_while_returning_gateways_copy():
     mesh, returning = Mesh({"a": ["a1", "a2"], "b": ["b1", "b2"], "c": ["c1", "c2"]}).up(), ["a2", "b2", "c2"]
     for name in returning:
@@ -178,8 +177,7 @@ def test_the_list_of_lost_outcomes_is_whole_while_returning_gateways_copy():
         code, text = mesh.ctl("ledger lost")
         if code == 0 and "more outcomes may be lost" not in text:
             counts.append(text.count("order-"))
-    with excused_if(min(counts, default=100) >= 60):
-        assert set(counts) <= {100}, sorted(set(counts))
+    assert set(counts) <= {100}, sorted(set(counts))
     mesh.await_ready()
     assert len(lost_keys(mesh)) == 100
 

@@ -349,7 +349,7 @@ SurveyReply Voter::answer_survey(const Survey& survey) {
   const absl::flat_hash_set<std::uint64_t> live(survey.live_runs().begin(), survey.live_runs().end());
   std::vector<Key> keys;
   for (const auto& [key, open] : book.open_keys()) {
-    if (key > after && run_->follower.ranges()[range_of(key)] && !live.contains(open.owner_run))
+    if (key > after && layout_.lists(self_, range_of(key)) && !live.contains(open.owner_run))
       keys.push_back(key);
   }
   std::ranges::sort(keys);
