@@ -182,7 +182,6 @@ def test_the_list_of_lost_outcomes_is_whole_while_returning_gateways_copy():
     assert len(lost_keys(mesh)) == 100
 
 
-@pytest.mark.open_bug("the notes that name lost keys are deleted with the responses")
 def test_the_list_still_names_lost_keys_after_a_disk_was_full():
     mesh, keys = Mesh(extra="[ledger]\nretention_s = 300\n"), ["order-1", "order-2"]
     sh("mount -t tmpfs -o size=64m tmpfs state-a1")
@@ -193,8 +192,7 @@ def test_the_list_still_names_lost_keys_after_a_disk_was_full():
     sh("rm state-a1/another-programs-log")
     mesh.await_service()
     listed = lost_keys(mesh)
-    with excused_if(len(listed) == len(keys)):
-        assert listed == keys
+    assert listed == keys
     assert tally(mesh.pay(keys)) == {"409 key_outcome_lost": 2}
 
 

@@ -335,8 +335,10 @@ void LogStore::tidy() {
   store.blob_files.expire(std::min(generation_of(store.state.blobs_begin), unarchived), names);
 
   const std::uint64_t wanted = 2 * reserve + store.index.size_bytes() / Index::kMinFiles;
-  if (names.empty() && store.space.available < wanted)
+  if (names.empty() && store.space.available < wanted) {
     store.blob_files.evict(wanted - store.space.available, unarchived, names);
+    if (!names.empty() && before_eviction) before_eviction();
+  }
   if (names.empty()) return;
   for (const std::string& name : names) store.files.close(name);
   store.deleting = options_.jobs.start([&disk = *disk_, names, held = std::move(index_files)]() mutable {

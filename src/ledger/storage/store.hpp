@@ -4,6 +4,7 @@
 // A store knows nothing of claims, time or other voters. One thread uses it.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -56,6 +57,10 @@ class Store {
   /// The only copy of the keys spends a second sync on each commit, so that damage never passes for a torn
   /// write.
   virtual void set_only_copy(bool /*is_only*/) {}
+
+  /// Called within a commit when blobs below blobs_begin() are about to go for want of space. It may read
+  /// them.
+  std::function<void()> before_eviction;
 
   // Reads see what is not yet committed. A view lasts until the next call.
 

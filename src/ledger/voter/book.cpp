@@ -15,6 +15,7 @@ constexpr Duration kHeadPeriod = 1s;
 constexpr Duration kIdleHeadPeriod = 5s;
 constexpr std::int32_t kRewriteAfterS = 10;
 constexpr size_t kMaxRewrites = 10'000;  // at a time, since claims wait meanwhile
+constexpr size_t kMaxRescuedNotes = 100'000;
 /// Opening reads up to so many records for each open key, and rewriting adds one to as many.
 constexpr size_t kRecordsPerOpenKey = 8;
 
@@ -53,6 +54,7 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
     head_.set_dropped_runs(head_.dropped_runs() + 1);
   }
   find_open_keys();
+  store.before_eviction = [this] { rescue_notes(); };
 }
 
 // A gap makes the head due, so it is stored with the first record that follows it.
@@ -103,6 +105,7 @@ const Attempts& Book::attempts(const Key& key) {
 }
 
 std::optional<std::string_view> Book::blob(const Attempt& stored) {
+  if (const auto note = rescued_.find(stored.blob); note != rescued_.end()) return note->second;
   return stored.blob == storage::kNoBlob ? std::nullopt : store_.read_blob(stored.blob);
 }
 
@@ -203,9 +206,32 @@ void Book::find_open_keys() {
   for (const auto& [key, position] : candidates) note_if_open(key, position);
 }
 
+// Without its note, an operator cannot tell which payment a lost key is.
+void Book::rescue_notes() {
+  for (const auto& [key, open] : open_) {
+    if (open.note == storage::kNoBlob || open.note >= store_.blobs_begin() || open.note < evicted_end_ ||
+        rescued_.size() >= kMaxRescuedNotes)
+      continue;
+    if (const auto note = store_.read_blob(open.note)) rescued_.emplace(open.note, *note);
+  }
+  evicted_end_ = store_.blobs_begin();
+}
+
+bool Book::rewrite_notes() {
+  for (Attempt& attempt : loaded_) {
+    const auto note = blob(attempt);
+    if (!note) continue;
+    const storage::BlobId copy = store_.append_blob(std::string(*note));
+    if (copy == storage::kNoBlob) return false;
+    attempt.blob = copy;
+  }
+  return true;
+}
+
 // An application's outage leaves many keys open for a whole retention, so none is written more than it must
 // be.
 bool Book::needs_rewriting(const Open& open, TermNumber stamp) const {
+  if (rescued_.contains(open.note)) return true;
   const bool is_note_old = open.note != storage::kNoBlob && open.note >= store_.blobs_begin() &&
                            open.note <= std::midpoint(store_.blobs_begin(), store_.blobs_end());
   return now_s_ - open.logged_s >= kRewriteAfterS &&
@@ -225,16 +251,21 @@ void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
   due.resize(std::min(due.size(), kMaxRewrites));
   for (const auto& [position, key] : due) {
     note_if_open(key, position);
-    if (!open_.contains(key) || !store_.has_room()) continue;
+    if (!open_.contains(key) || !(store_.has_room() || rescued_.contains(open_[key].note)) ||
+        !rewrite_notes())
+      continue;
     for (Attempt& attempt : loaded_) {
-      if (const auto note = blob(attempt)) attempt.blob = store_.append_blob(std::string(*note));
       attempt.stamp = std::max(attempt.stamp, stamps[range_of(key)]);
       note_stamp(attempt.stamp, store_.end());
     }
     store_loaded();
   }
   Position oldest = store_.end();
-  for (const auto& [key, open] : open_) oldest = std::min(oldest, open.position);
+  auto rescued = std::exchange(rescued_, {});
+  for (const auto& [key, open] : open_) {
+    oldest = std::min(oldest, open.position);
+    rescued_.insert(rescued.extract(open.note));
+  }
   head_.set_open_from(oldest);
 }
 

@@ -53,6 +53,7 @@ class Book {
        Duration unix_time = {});
   Book(const Book&) = delete;
   Book& operator=(const Book&) = delete;
+  ~Book() { store_.before_eviction = nullptr; }
 
   /// Call it before each round of work.
   void set_time(Instant now, Duration unix_time = {});
@@ -148,6 +149,9 @@ class Book {
   [[nodiscard]] bool needs_rewriting(const Open& open, TermNumber stamp) const;
   void note_stamp(TermNumber stamp, Position position);
   void find_open_keys();
+  void rescue_notes();
+  /// False if there is no room for them.
+  bool rewrite_notes();
   void expire();
   /// False if there is nothing to commit.
   bool prepare_commit();
@@ -175,6 +179,9 @@ class Book {
   bool is_readable_ = true;
   std::vector<storage::Record> records_;  ///< Kept so that its memory is used again.
   OpenKeys open_;
+  storage::BlobId evicted_end_ = 0;
+  absl::flat_hash_map<storage::BlobId, std::string>
+      rescued_;  ///< Evicted notes, until they are written again.
 };
 
 }  // namespace seawall::ledger
