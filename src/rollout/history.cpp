@@ -1,10 +1,19 @@
 #include "rollout/history.hpp"
 
+#include <ranges>
+
 namespace seawall::rollout {
 
 History::Evicted History::add(const stored::Receipt& receipt) {
   const Version version{receipt.version()};
   Account& account = accounts_[receipt.user()];
+  if (receipt.withheld() && receipt.summary() == kRestore) {
+    // No site will ever enforce these, so their retries are new writes.
+    for (const stored::Receipt& earlier : receipts_ | std::views::values | std::views::reverse) {
+      if (!earlier.withheld()) break;
+      forget_id(earlier);
+    }
+  }
   receipts_[version] = receipt;
   account.receipts.push_back(version);
   if (!receipt.id().empty()) account.ids[receipt.id()] = version;
@@ -14,7 +23,7 @@ History::Evicted History::add(const stored::Receipt& receipt) {
   Evicted evicted;
   for (; account.receipts.size() > kReceiptsPerUser; account.receipts.pop_front()) {
     const auto oldest = receipts_.extract(account.receipts.front());
-    account.ids.erase(oldest.mapped().id());
+    forget_id(oldest.mapped());
     evicted.receipts.push_back(oldest.key());
   }
   for (; !account.undos.empty(); account.undos.pop_front()) {
@@ -25,6 +34,12 @@ History::Evicted History::add(const stored::Receipt& receipt) {
     evicted.undos.push_back(oldest);
   }
   return evicted;
+}
+
+void History::forget_id(const stored::Receipt& receipt) {
+  auto& ids = accounts_[receipt.user()].ids;
+  if (const auto id = ids.find(receipt.id()); id != ids.end() && id->second.value == receipt.version())
+    ids.erase(id);
 }
 
 const stored::Receipt* History::find(Version version) const {

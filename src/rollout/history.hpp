@@ -13,6 +13,8 @@ namespace seawall::rollout {
 
 constexpr size_t kReceiptsPerUser = 10'000;
 constexpr size_t kUndoBytesPerUser = size_t{16} << 20;
+/// The summary of a restore.
+constexpr const char* kRestore = "restore";
 
 class History {
  public:
@@ -36,6 +38,8 @@ class History {
     std::deque<std::pair<Version, size_t>> undos;
     size_t undo_bytes = 0;
   };
+
+  void forget_id(const stored::Receipt& receipt);
 
   std::map<Version, stored::Receipt> receipts_;
   std::map<std::string, Account> accounts_;

@@ -78,6 +78,7 @@ rules::LogTime Leader::clock() const {
 
 void Leader::submit(Submission submission, Editor::Done done) {
   submission.receipt.set_unix_time_s(surroundings_.unix_time_ms() / 1000);
+  submission.receipt.set_withheld(is_on_hold() || !is_checked());
   editor_.submit(std::move(submission), [this, done = std::move(done)](Verdict verdict) {
     const Version version{verdict.receipt.version()};
     when_stored(version, [done, verdict = std::move(verdict)]() mutable { done(std::move(verdict)); });

@@ -372,6 +372,7 @@ def test_a_lost_store_is_noticed_although_it_has_reached_the_last_version_of_0_2
     mesh.start("c-1")
     mesh.found_again()
     require(until(lambda: mesh.ctl("rules list").code == 0, 30), "no controller leads")
-    assert mesh.ctl("rules add drop 192.0.2.2 --no-wait").code == 1
+    while mesh.json("rules add drop 192.0.2.2 --no-wait")["version"] < version:
+        pass
     mesh.start("a1", "s1")
     assert until(lambda: is_on_hold(mesh), 12)

@@ -20,8 +20,6 @@ constexpr std::string_view kListsPath = "/v1/rules/lists/";
 constexpr std::string_view kDefaultList = "manual";
 constexpr size_t kMaxShownChanges = 100'000;
 
-constexpr const char* kRestore = "restore";
-
 std::vector<std::string_view> write_parameters(std::vector<std::string_view> own) {
   own.insert(own.end(), {"id", "note", "force", "dry_run", "limit", "wait", "timeout_s"});
   return own;
@@ -76,14 +74,6 @@ void answer(Leader& leader, const Verdict& verdict, const Reply& reply) {
 }
 
 void submit(Leader& leader, Submission submission, const Reply& reply) {
-  // The restore would remove it, and yet its retry would count as done.
-  if ((leader.is_on_hold() || !leader.is_checked()) && submission.receipt.summary() != kRestore) {
-    return reply.respond(Response::error(
-        503,
-        leader.is_on_hold()
-            ? "the store has lost its rules, and takes no change until `seawall rules restore` or `resume`"
-            : kMayHaveLostRules));
-  }
   leader.submit(std::move(submission),
                 [&leader, reply](const Verdict& verdict) { answer(leader, verdict, reply); });
 }
