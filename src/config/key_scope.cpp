@@ -85,6 +85,37 @@ void check_origin_names(const MeshConfig& earlier, const MeshConfig& next) {
   }
 }
 
+/// Whether this edit may give `successor` some host that `service` has had.
+bool may_get_a_host(const MeshConfig& earlier, const Service& service, const MeshConfig& next,
+                    const Service& successor) {
+  const auto has_same_hosts_in = [](const MeshConfig& mesh, const Service& one) {
+    const auto found = std::ranges::find(mesh.services, one.name, &Service::name);
+    return found != mesh.services.end() && found->hosts == one.hosts;
+  };
+  const Clients before = clients_of(earlier, service);
+  const Clients after = clients_of(next, successor);
+  return overlap(before, after) != Overlap::none ||
+         (share_a_port(before, after) && share_a_host(before, after) &&
+          !(before.is_default() && after.is_default()) &&
+          !(has_same_hosts_in(next, service) && has_same_hosts_in(earlier, successor)));
+}
+
+/// A request whose key is in no header of its service never reaches the ledger, so no gateway can catch this.
+void check_no_key_field_lapses(const std::string& service, const KeySettings& earlier,
+                               const KeySettings& next, bool keeps_earlier_order) {
+  if (!next.key_fields.empty()) return;
+  std::vector<std::string> all = key_fields_of(keeps_earlier_order ? earlier : next);
+  for (const std::string& name : key_fields_of(keeps_earlier_order ? next : earlier)) {
+    if (std::ranges::count(all, name) == 0) all.push_back(name);
+  }
+  if (all.size() > kUsualKeyFields.size())
+    throw InputError(
+        "{0} would not know the keys that its clients may have sent in {1}, so a retry could be charged "
+        "twice. "
+        "Put this in [gateway.service.{0}], or list only the headers that they use:\nkey_headers = {2}",
+        service, fmt::join(earlier.key_fields, " or "), all);
+}
+
 /// A request with two key headers must go on having the same key, for as long as its header counts at all.
 void check_key_fields(const std::string& service, const KeySettings& earlier, const KeySettings& next) {
   const std::vector<std::string> before = key_fields_of(earlier);
@@ -184,6 +215,7 @@ std::uint64_t key_edition(const MeshConfig& mesh, const Service& service, const 
   std::string text = fmt::format("{} {} {} {} {}", fmt::join(clients.endpoints, " "), clients.hosts,
                                  clients.others_hosts, origin, key_settings(mesh, service.name).repeat_lost);
   for (const KeyScope& scope : key_scopes(mesh, service)) text += "\n" + to_string(scope);
+  for (const std::string& name : key_settings(mesh, service.name).key_fields) text += "\n" + name;
   return stable_hash(text + describe_neighbours(mesh, service)) | 1;
 }
 
@@ -209,10 +241,13 @@ void check_key_scopes(const MeshConfig& earlier, const MeshConfig& next) {
     for (const Service& successor : next.services) {
       if (!uses_ledger(earlier, service) || !uses_ledger(next, successor)) continue;
       const bool is_taken_over = takes_over(earlier, service, next, successor);
-      if (is_taken_over ||
-          overlap(clients_of(earlier, service), clients_of(next, successor)) != Overlap::none)
-        check_key_fields(successor.name, key_settings(earlier, service.name),
-                         key_settings(next, successor.name));
+      const KeySettings had = key_settings(earlier, service.name);
+      const KeySettings has = key_settings(next, successor.name);
+      if (!is_taken_over && !may_get_a_host(earlier, service, next, successor)) continue;
+      // A default service must keep its own order, whatever names fall to it.
+      const bool keeps_order = is_taken_over || !successor.hosts.empty();
+      check_no_key_field_lapses(successor.name, had, has, keeps_order);
+      if (keeps_order) check_key_fields(successor.name, had, has);
       if (!is_taken_over) continue;
       const std::vector<KeyScope> before = key_scopes(earlier, service);
       const std::vector<KeyScope> after = key_scopes(next, successor);

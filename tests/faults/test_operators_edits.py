@@ -12,7 +12,6 @@ from rig.shell import require, until
 SETTINGS = "[gateway.service.payments]\n"
 
 
-@pytest.mark.open_bug("only init checks the order of key_headers, and only against its own last run")
 def test_a_draft_that_no_gateway_had_does_not_let_key_headers_change_their_order():
     mesh, headers = Mesh().up(), {"Request-Key": "request-1"}
     require(mesh.ask(key="pay", headers=headers).status == 200, "the payment failed")
@@ -24,8 +23,7 @@ def test_a_draft_that_no_gateway_had_does_not_let_key_headers_change_their_order
             mesh.try_reload(name)
     time.sleep(1)
     mesh.ask(key="pay", headers=headers)
-    with excused_if(mesh.runs("pay") == 2):
-        assert mesh.runs("pay") == 1
+    assert mesh.runs("pay") == 1
 
 
 def test_a_pattern_in_brackets_is_stored_as_it_was_typed():

@@ -65,7 +65,7 @@ def test_the_manuals_script_resolves_each_key_of_its_own_account():
     Path("records.json").write_text(json.dumps({"A": {"order-1": "done"}, "B": {"order-1": "not-run", "order-2": "done"}}))
     Path("fill.py").write_text(manual.partition("```python\n")[2].partition("```")[0])
     mesh.must("ledger lost --json > lost.json")
-    sh("python3 fill.py > filled.csv")
+    sh("python3 fill.py payments > filled.csv")
     mesh.must("ledger resolve-all filled.csv")
     assert [states(mesh, ["order-1", "order-2"], headers={"Account": account}) for account in "AB"] == [["done", "lost"], ["freed", "done"]]
 

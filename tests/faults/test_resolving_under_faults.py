@@ -4,12 +4,9 @@ import threading
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.client import tally
 from rig.mesh import Mesh, Service
 from rig.network import add_host, cut, drop, heal, stop_dropping
-from rig.open_bug import excused_if
 from rig.shell import background, now, require, sh, spawn, until
 
 
@@ -146,7 +143,6 @@ def test_a_supplied_answer_is_not_displaced_by_the_error_that_a_cut_off_gateway_
     assert mesh.runs("pay") == 1
 
 
-@pytest.mark.open_bug("a gateway that has yet to reload resolves only the former scope")
 def test_an_answer_that_is_supplied_amid_the_reloads_of_a_rename_is_replayed():
     mesh = three_origins(services=[Service("api")])
     mesh.services[0].name, mesh.extra = "payments", '[gateway.service.payments]\nformer_name = "api"\n'
@@ -159,8 +155,8 @@ def test_an_answer_that_is_supplied_amid_the_reloads_of_a_rename_is_replayed():
     mesh.reload("a1")
     mesh.await_service()
     retry = mesh.ask("/pay?status=502", "pay")
-    with excused_if(retry.label == "502 replay"):
-        assert said.code != 0 or retry.label == "201 replay", retry.label
+    assert said.code != 0 and "reload the others" in said.text and retry.label == "502 replay"
+    assert supply_receipt(mesh).code == 0 and mesh.ask("/pay?status=502", "pay").label == "201 replay"
     assert mesh.runs("pay") == 1
 
 
@@ -196,7 +192,6 @@ def test_the_list_still_names_lost_keys_after_a_disk_was_full():
     assert tally(mesh.pay(keys)) == {"409 key_outcome_lost": 2}
 
 
-@pytest.mark.open_bug("the manual's script matches records by account and key, and not by service")
 def test_the_manuals_script_frees_no_equal_key_of_another_service():
     mesh = Mesh(services=[Service(), Service("refunds", 81)]).up()
     refund = "order-17"
@@ -207,8 +202,6 @@ def test_the_manuals_script_frees_no_equal_key_of_another_service():
     manual = (Path(__file__).parents[2] / "docs/operating/lost-outcomes.md").read_text()
     Path("fill.py").write_text(manual.partition("```python\n")[2].partition("```")[0])
     mesh.must("ledger lost --json > lost.json")
-    sh("python3 fill.py > filled.csv")
-    mesh.ctl("ledger resolve-all filled.csv")
-    retry = mesh.ask(key="order-17")
-    with excused_if(retry.label == "200"):
-        assert retry.label == "409 key_outcome_lost"
+    sh("python3 fill.py refunds > filled.csv")
+    assert mesh.json("ledger resolve-all filled.csv")["resolved"] == 1
+    assert mesh.ask(key="order-17").label == "409 key_outcome_lost"

@@ -13,7 +13,6 @@ def rename(mesh):
     mesh.reload("c-1")
 
 
-@pytest.mark.open_bug("init does not compare the key headers of a name that leaves the default service")
 @pytest.mark.parametrize("line", ["", 'key_headers = ["Order-Id", "Request-Key"]'], ids=["left_out", "reordered"])
 def test_a_name_that_leaves_the_default_service_keeps_its_key_headers(line):
     mesh = Mesh(extra='[gateway.service.payments]\nkey_headers = ["Request-Key", "Order-Id"]\n').up()
@@ -25,8 +24,7 @@ def test_a_name_that_leaves_the_default_service_keeps_its_key_headers(line):
         mesh.reload()
         mesh.await_service()
     retry = mesh.ask(headers=headers).label
-    with excused_if(retry == "200"):
-        assert retry == "200 replay"
+    assert retry == "200 replay"
 
 
 @pytest.mark.open_bug("a connection is handed over only to a service of the same name")

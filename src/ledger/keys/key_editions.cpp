@@ -34,6 +34,8 @@ KeyUse KeyEditions::use_of(const config::MeshConfig& mesh, const config::Service
   KeyUse use;
   use.set_secret(secret_);
   use.set_neighbours(config::digest_of_neighbours(mesh, service));
+  for (const std::string& name : config::key_fields_of(config::key_settings(mesh, service.name)))
+    use.add_key_fields(name);
   set_clients(use, config::clients_of(mesh, service));
   for (const config::KeyScope& scope : config::key_scopes(mesh, service)) use.add_scopes(to_string(scope));
   return use;
@@ -137,6 +139,16 @@ const KeyEditions::Edition* KeyEditions::find_present(std::string_view service) 
     if (edition.is_present && edition.use.service() == service) return &edition;
   }
   return nullptr;
+}
+
+bool KeyEditions::is_behind(const Edition& edition) const {
+  const std::vector<KeyUse> present = present_uses();
+  return std::ranges::any_of(record_.entries(), [&](const KeyRecord::Entry& entry) {
+    return entry.unused_s() == 0 && share_a_scope(entry.use(), edition.use) &&
+           std::ranges::none_of(present, [&](const KeyUse& own) {
+             return std::ranges::count(own.scopes(), entry.use().scopes(0)) > 0;
+           });
+  });
 }
 
 std::string KeyEditions::refused_hosts() const {

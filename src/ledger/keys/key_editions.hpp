@@ -62,6 +62,9 @@ class KeyEditions {
   const Edition* admit(const KeyedRequest& request);
   /// Null if no such service uses the ledger.
   [[nodiscard]] const Edition* find_present(std::string_view service) const;
+  /// Whether other gateways have gone on to a scope that this edition lacks, and keep its own as their
+  /// former.
+  [[nodiscard]] bool is_behind(const Edition& edition) const;
   /// Changes whenever any edition's `others` may have.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   /// Those that have admitted a request since the last call. The supervisor notes the uses of all owners.

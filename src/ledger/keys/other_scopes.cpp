@@ -53,7 +53,9 @@ std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::v
   for (const KeyRecord::Entry& entry : record.entries()) {
     OtherScopes other{.use = entry.use(), .clients = clients_in(entry.use())};
     is_older &= entry.unused_s() > 0 || !is_same(other.use, use);
-    if (share_a_scope(other.use, use) || !share_a_host(other.clients, own)) continue;
+    const bool has_same_keys =
+        other.use.key_fields().empty() || std::ranges::equal(other.use.key_fields(), use.key_fields());
+    if ((has_same_keys && share_a_scope(other.use, use)) || !share_a_host(other.clients, own)) continue;
     // Of two services that run side by side, the default claims a name's keys for the one that lists it.
     const bool claims_for_both = is_present && other.clients.is_default() && is_among(other.use, present);
     Link link = claims_for_both ? Link::none : link_between(own, other.clients);

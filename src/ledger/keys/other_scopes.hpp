@@ -8,7 +8,8 @@
 
 namespace seawall::ledger {
 
-/// Where another service may have stored the keys of some of this one's hosts.
+/// Where another service may have stored the keys of some of this one's hosts, or this one under other
+/// `key_headers`.
 struct OtherScopes {
   KeyUse use;
   config::Clients clients;

@@ -33,6 +33,17 @@ std::string account_in(const config::KeyScope& rule, const std::string& holder, 
   return account_text(rule.has_subject ? holder : "", found, rule.account_fields.size());
 }
 
+/// Empty if the request has none of that use's key headers.
+std::string_view key_in(const KeyUse& use, std::string_view fields) {
+  for (const std::string& name : use.key_fields()) {
+    for (const auto part : std::views::split(fields, '\n')) {
+      const std::string_view line(part.begin(), part.end());
+      if (line.substr(0, line.find(':')) == name) return without_quotes(line.substr(name.size() + 1));
+    }
+  }
+  return {};
+}
+
 void add_scope(std::vector<Scope>& scopes, Scope scope) {
   const auto equal = std::ranges::find(scopes, scope);
   if (equal == scopes.end()) return scopes.push_back(std::move(scope));
@@ -77,6 +88,7 @@ class Search : public std::enable_shared_from_this<Search> {
     KeyedRequest request = request_.get();
     request.service = tries_[index].scope.rule.service;
     request.account = tries_[index].scope.account;
+    if (!tries_[index].scope.other_key.empty()) request.key = tries_[index].scope.other_key;
     return request;
   }
 
@@ -132,10 +144,10 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   scopes.push_back({edition.scopes.front(), std::string(request.account)});
   const std::span holders(request.holders.empty() ? no_certificate : request.holders);
   const auto add = [&](const config::KeyScope& rule, size_t first_holder, bool always_claims,
-                       bool is_anothers) {
+                       bool is_anothers, std::string_view other_key = {}) {
     for (const KeyHolder& holder : holders.subspan(first_holder))
       add_scope(scopes, {rule, account_in(rule, holder.name, request.fields),
-                         always_claims && holder.always_claims, is_anothers});
+                         always_claims && holder.always_claims, is_anothers, std::string(other_key)});
   };
   add(edition.scopes.front(), 1, true, false);
   if (edition.scopes.size() > 1) add(edition.scopes.back(), 0, true, false);
@@ -148,7 +160,11 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   for (const OtherScopes& other : edition.others) {
     if (host && !other.may_hold(name)) continue;
     if (host && other.scopes.empty()) return std::nullopt;
-    for (const config::KeyScope& rule : other.scopes) add(rule, 0, other.always_claims, true);
+    // The trace of a redirect has a key that is in no header.
+    const std::string_view key = key_in(other.use, request.fields);
+    const bool has_other_key = key != request.key && key_in(edition.use, request.fields) == request.key;
+    for (const config::KeyScope& rule : other.scopes)
+      add(rule, 0, other.always_claims, true, has_other_key ? key.substr(0, kMaxKeyBytes) : "");
   }
   return scopes;
 }

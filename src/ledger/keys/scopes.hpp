@@ -12,9 +12,10 @@ struct Scope {
   std::string account;
   bool always_claims = true;  ///< Otherwise a key is claimed here only if it is in use here.
   bool is_anothers = false;   ///< It is one of the edition's `others`.
+  std::string other_key;      ///< If the request's key there is that of another header.
 
   bool operator==(const Scope& other) const {
-    return rule.service == other.rule.service && account == other.account;
+    return rule.service == other.rule.service && account == other.account && other_key == other.other_key;
   }
 };
 

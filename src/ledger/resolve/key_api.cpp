@@ -13,6 +13,9 @@ using http::Response;
 
 constexpr std::string_view kUnprovenSecret =
     "this key is not found, but ledger.key may not be the one that it was stored with";
+constexpr std::string_view kBehind =
+    "only some gateways have reloaded a change of this service, so nothing was changed; reload the others "
+    "first";
 constexpr std::string_view kChanged =
     "the key has been resolved or tried again since this command began; see `seawall ledger show`";
 
@@ -87,6 +90,7 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
                         const http::Request& request, const http::Respond& respond) {
     const Json fields = request.json();
     const NamedKey named = find_key(node.config(), gateway.claimant().editions(), gateway.keyring(), fields);
+    if (named.may_lack_places) return respond(Response::error(409, kBehind));
     const Resolution resolution = read_resolution(fields, encode);
     spdlog::info("{} resolves the key {} as {}", request.user, http::to_text(*bytes_in(fields, "key")),
                  fields.at("outcome").dump());

@@ -146,7 +146,7 @@ NamedKey find_key(const config::MeshConfig& mesh, const KeyEditions& editions, c
   if (host && !clients_in(edition->use).gets(config::host_in(*host)))
     throw InputError("{:.260?} is not a host of {}", *host, service.name);
 
-  NamedKey named;
+  NamedKey named{.may_lack_places = editions.is_behind(*edition)};
   if (account.text.starts_with("URI=spiffe://"))
     named.doubt =
         "no certificate with that ID and no subject holds this key. If the client's has a subject, "
@@ -158,7 +158,8 @@ NamedKey find_key(const config::MeshConfig& mesh, const KeyEditions& editions, c
   }
   const auto scopes = scopes_of(
       *edition, {.account = account.text, .fields = account.fields, .holders = account.holders}, host);
-  if (!scopes) throw InputError("{}", editions.refused_hosts());
+  if (!scopes)
+    throw InputError("this gateway cannot look up the keys of that host now; see `seawall ledger status`");
   for (Scope scope : *scopes) {
     const bool is_present = scope.rule == present;
     if (earlier && !is_present && (scope.rule.has_accounts() || !scope.is_anothers)) {

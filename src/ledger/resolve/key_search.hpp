@@ -24,6 +24,7 @@ struct NamedKey {
   std::vector<Place> places;               ///< Wherever a retry would look, the present scope first.
   std::vector<std::string> host_bindings;  ///< One for each Host that is known to lead to the service.
   std::string doubt;                       ///< Why it may be in use although no place has it, or empty.
+  bool may_lack_places = false;            ///< As other gateways store each key in a further scope.
 };
 
 /// By the fields service, key, host, account and former_account. Throws InputError.
