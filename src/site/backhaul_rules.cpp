@@ -64,6 +64,13 @@ std::string element(const std::string& set, const IpAddress& address, const std:
   return element(set + (address.is_v4() ? '4' : '6'), address.to_string() + rest);
 }
 
+/// Whether the interface, which has the session's local address, faces the neighbour. A loopback does not.
+bool faces(const std::string& interface, const config::Neighbour& session) {
+  return interface != "lo" &&
+         (session.bgp.multihop <= 1 ||
+          find_route(session.local_address, session.address).interfaces.contains(interface));
+}
+
 }  // namespace
 
 Backhaul::Backhaul(const config::MeshConfig& mesh, const config::Machine& self) : site(self) {
@@ -87,16 +94,19 @@ Backhaul::Backhaul(const config::MeshConfig& mesh, const config::Machine& self) 
 BackhaulRules make_rules(const Backhaul& backhaul) {
   std::map<IpAddress, Interfaces> holders = list_addresses();
   std::string elements;
+  Interfaces own = holders[backhaul.site.address];
+  own.insert("lo");
   Interfaces uplinks;
   for (const config::Neighbour& neighbour : backhaul.site.neighbours) {
     uplinks.insert(neighbour.interface);
     for (const config::Neighbour& session : neighbour.sessions()) {
-      uplinks.merge(Interfaces(holders[session.local_address]));  // which may be a VLAN of that interface
+      // The holder may be a VLAN of that interface.
+      for (const std::string& holder : holders[session.local_address]) {
+        if (!own.contains(holder) || faces(holder, session)) uplinks.insert(holder);
+      }
       elements += element("bgp", session.local_address, " . " + session.address.to_string());
     }
   }
-  Interfaces own = holders[backhaul.site.address];
-  own.insert("lo");
   const bool is_public = std::ranges::any_of(own, [&](const auto& name) { return uplinks.contains(name); });
   for (const std::string& name : uplinks) elements += element("uplinks", quote(name));
   for (const std::string& name : own) elements += element("backhaul", quote(name));

@@ -40,9 +40,8 @@ constexpr uint64_t stranger_in(uint64_t source) {
 /// What the host takes from anyone: TCP to its open ports, and ICMP errors.
 template <class Seen>
 Verdict for_host(const Policy& policy, const Frame& frame, uint64_t source, uint32_t protocol, Seen& out) {
-  if (policy.trusted.find([&](const auto& network) { return network.matches(source); }) != nullptr) {
-    return Verdict::host;
-  }
+  const auto has_sender = [&](const auto& network) { return network.matches(out.source); };
+  if (policy.family_of(out.source).trusted.find(has_sender) != nullptr) return Verdict::host;
   out.stranger = stranger_in(source);
   const auto* ports = frame.at<const Ports>(header_offset(out.transport_offset));
   if (ports == nullptr) return Verdict::not_for_us;

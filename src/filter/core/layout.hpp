@@ -158,6 +158,7 @@ template <class AnyAddress>
 struct Protected {
   List<Masked<AnyAddress>, kMaxPrefixes> prefixes;
   List<ServiceEntry<AnyAddress>, kMaxServices> services;
+  List<Masked<AnyAddress>, kMaxTrusted> trusted;  ///< The sources that may send the host anything.
 };
 
 /// What the configuration says.
@@ -175,7 +176,6 @@ struct Policy {
   Rate stray_rate;
   Protected<uint32_t> ipv4;
   List<uint16_t, kMaxHostPorts> host_ports;
-  List<Masked<uint64_t>, kMaxTrusted> trusted;
   Protected<Address> ipv6;
 
   [[nodiscard]] const Protected<uint32_t>& family_of(uint32_t /*address*/) const { return ipv4; }

@@ -30,10 +30,9 @@ Rate per_second(uint32_t packets) {
   return {.interval_ns = kSecondNs / packets, .burst_ns = kSecondNs};
 }
 
-/// Only the upper half of an IPv6 address is compared.
-Masked<uint64_t> masked_network(const Prefix& prefix) {
-  const Masked<Address> network = masked(prefix);
-  return prefix.address().is_v4() ? network.low : network.high;
+Masked<uint32_t> masked_ipv4(const Prefix& prefix) {
+  const Masked<uint64_t> network = masked(prefix).low;
+  return {static_cast<uint32_t>(network.value), static_cast<uint32_t>(network.mask)};
 }
 
 std::vector<Prefix> trusted_sources(const config::MeshConfig& mesh, const config::Machine& site) {
@@ -73,12 +72,10 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
       .all_strangers_rate = per_second(kAllStrangersPerSecond),
       .stray_rate = per_second(std::max<uint32_t>(settings.flows / kFlowsForAStray, kLeastStrays))};
   for (const Prefix& prefix : mesh.prefixes) {
-    const Masked<Address> network = masked(prefix);
     if (prefix.address().is_v4()) {
-      append(policy.ipv4.prefixes,
-             {static_cast<uint32_t>(network.low.value), static_cast<uint32_t>(network.low.mask)}, "prefixes");
+      append(policy.ipv4.prefixes, masked_ipv4(prefix), "prefixes");
     } else {
-      append(policy.ipv6.prefixes, network, "IPv6 prefixes");
+      append(policy.ipv6.prefixes, masked(prefix), "IPv6 prefixes");
     }
   }
   // Those that are configured come first, since the list is searched in order.
@@ -94,8 +91,9 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
   }
   for (const uint16_t port : settings.host_ports) append(policy.host_ports, port, "host ports");
   for (const Prefix& source : trusted_sources(mesh, site)) {
-    append(policy.trusted, masked_network(source),
-           "trusted sources, with neighbours, gateways and controllers");
+    constexpr std::string_view kWhat = "trusted sources, with neighbours, gateways and controllers";
+    source.address().is_v4() ? append(policy.ipv4.trusted, masked_ipv4(source), kWhat)
+                             : append(policy.ipv6.trusted, masked(source), kWhat);
   }
   return policy;
 }
