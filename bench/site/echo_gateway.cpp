@@ -41,6 +41,7 @@ mesh::Lane::Shell EchoGateway::shell(size_t lane) {
 
 void EchoGateway::echo(mesh::Lane& shard, const mesh::Peer& from, ByteView payload) {
   const flows::Frame frame = flows::parse_frame(payload).value();
+  if (frame.kind == flows::Frame::Kind::exit) return;
   std::array<std::uint8_t, flows::kMaxPacketBytes> reply;
   std::ranges::copy(frame.ip, reply.begin());
   auto& ip = *reinterpret_cast<packet::Ipv4Header*>(reply.data());

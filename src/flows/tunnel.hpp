@@ -7,6 +7,7 @@
 #include <array>
 #include <optional>
 
+#include "announce/families.hpp"
 #include "mesh/mesh.hpp"
 #include "packet/flow_hash.hpp"
 #include "packet/packet.hpp"
@@ -28,6 +29,25 @@ constexpr std::uint16_t fit_mss(std::uint16_t mss, const packet::Flow& flow) {
 using Link = std::uint8_t;
 constexpr Link kAnyLink = 0xff;
 
+/// The families whose replies a site can send out by a link. Those of kAnyLink get out whatever link a reply
+/// names, so the other links need not repeat them.
+struct Exit {
+  Link link = kAnyLink;
+  announce::Families families = 0;
+};
+
+struct ExitBody {
+  announce::Families families = 0;
+  packet::Be32 prefixes;  ///< The digest_of() those in the site's config. It sends from no other.
+};
+
+inline std::uint32_t digest_of(std::span<const Prefix> prefixes) {
+  std::uint32_t digest = 0;
+  for (const Prefix& prefix : prefixes)
+    digest += stable_hash(as_text(prefix.address().bytes())) + prefix.length();
+  return digest;
+}
+
 struct Frame {
   enum class Kind : std::uint8_t {
     segment,     ///< To a gateway: from a client with a known flow.
@@ -41,6 +61,7 @@ struct Frame {
     rivalled,  ///< To a gateway, before the segment itself: its headers, since its ports have another claim.
     dead_end,  ///< To a gateway, with no packet, twice a second: a reply for this link may not get out.
     short_of_cpu,  ///< To a gateway, with no packet, while it lasts: spare the sender probes and nudges.
+    exit,          ///< To a gateway, twice a second: an Exit, with an ExitBody in place of a packet.
   };
   static constexpr size_t kHeaderBytes = 2;
 
@@ -53,7 +74,7 @@ static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 inline std::optional<Frame> parse_frame(ByteView payload) {
   if (payload.size() < Frame::kHeaderBytes) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0]);
-  if (kind > Frame::Kind::short_of_cpu) return std::nullopt;
+  if (kind > Frame::Kind::exit) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "base/bytes.hpp"
+#include "mesh/capabilities.hpp"
 
 namespace seawall::mesh::wire {
 
@@ -25,7 +26,7 @@ using U64 = boost::endian::big_uint64_t;
 struct Dialect {
   U16 oldest_format = 3;
   U16 newest_format = 3;
-  U64 capabilities = 0;
+  U64 capabilities = kCapabilities;
 
   [[nodiscard]] bool overlaps(const Dialect& other) const {
     return oldest_format <= other.newest_format && other.oldest_format <= newest_format;

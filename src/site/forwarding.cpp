@@ -19,24 +19,38 @@ void Forwarding::update(const config::Machine& site, const std::vector<announce:
   for (const auto& thread : threads_) thread->update(*neighbours_);
 }
 
-bool Forwarding::has_next_hop(flows::Link link) const {
+bool Forwarding::has_next_hop(flows::Link link, announce::Families family) const {
   const ReplySender::Neighbour& neighbour = (*neighbours_)[link];
   const auto knows_a_router = [link](const auto& thread) { return thread->has_third_party(link); };
-  return neighbour.carried != 0 &&
-         (neighbour.is_next_hop(neighbour.carried) || std::ranges::any_of(threads_, knows_a_router));
+  return (neighbour.carried & family) != 0 &&
+         (neighbour.is_next_hop(family) || std::ranges::any_of(threads_, knows_a_router));
 }
 
 std::vector<flows::Link> Forwarding::dead_ends() const {
   if (!neighbours_) return {};
   std::vector<flows::Link> links = {flows::kAnyLink};
   for (size_t link = 0; link < neighbours_->size(); ++link) {
-    if (!has_next_hop(link)) {
+    if (!has_next_hop(link, announce::kIpv4) && !has_next_hop(link, announce::kIpv6)) {
       links.push_back(link);
     } else if ((*neighbours_)[link].is_transit) {
       return {};
     }
   }
   return links;
+}
+
+std::vector<flows::Exit> Forwarding::exits() const {
+  if (!neighbours_) return {};
+  std::vector<flows::Exit> exits = {{flows::kAnyLink}};
+  for (size_t link = 0; link < neighbours_->size(); ++link) {
+    flows::Exit& exit = (*neighbours_)[link].is_transit ? exits.front() : exits.emplace_back(link);
+    for (const announce::Families family : announce::kFamilies)
+      exit.families |= has_next_hop(link, family) ? family : 0;
+  }
+  std::erase_if(exits, [by_any = exits.front().families](const flows::Exit& exit) {
+    return exit.link != flows::kAnyLink && (exit.families & ~by_any) == 0;
+  });
+  return exits;
 }
 
 void Forwarding::set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,

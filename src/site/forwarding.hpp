@@ -25,7 +25,8 @@ class Forwarding final : flows::Edge {
   void send(const packet::Flow& flow, ByteView ip, flows::Link link) override;
   void reset_recent(mesh::RunId run) override;
   [[nodiscard]] std::vector<flows::Link> dead_ends() const override;
-  [[nodiscard]] bool has_next_hop(flows::Link link) const;
+  [[nodiscard]] std::vector<flows::Exit> exits() const override;
+  [[nodiscard]] bool has_next_hop(flows::Link link, announce::Families family) const;
 
   const mesh::Mesh& mesh_;
   const config::MeshConfig& config_;

@@ -59,7 +59,8 @@ ConnectionTable::ConnectionTable(mesh::Mesh& mesh, const config::MeshConfig& con
       stalls_(mesh, flows_, router_, std::bind_front(&HybridTcp::nudge, &tcp_)) {}
 
 void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant now) {
-  // Neither shows that its sender carries the traffic.
+  // These do not show that their sender carries the traffic.
+  if (frame.kind == Frame::Kind::exit) return router_.note_exit(sender, frame, now);
   if (frame.kind == Frame::Kind::dead_end) return router_.note_dead_end(sender, frame.link, now);
   if (frame.kind == Frame::Kind::short_of_cpu) return router_.note_shortage(sender, now);
   const NodeId site = router_.note_sender(sender);

@@ -8,6 +8,13 @@ constexpr double kTolerableLoss = 0.1;
 /// Outlasts a few lost reports.
 constexpr Duration kReportLife = 2s;
 
+/// Of a whole TCP segment, with its sender in the client's place.
+packet::Flow ends_of(ByteView ip) {
+  const packet::IpPacket parsed = packet::parse_ip(ip).value();
+  const auto& ports = *reinterpret_cast<const packet::Ports*>(parsed.payload.data());
+  return {parsed.ip.source, parsed.ip.destination, ports.source, ports.destination};
+}
+
 }  // namespace
 
 mesh::NodeId ReplyRouter::note_sender(mesh::NodeId sender) {
@@ -24,11 +31,25 @@ void ReplyRouter::note_dead_end(mesh::NodeId sender, Link link, Instant now) {
   dead_ends_[{mesh::principal_of(sender), link}] = now;
 }
 
+void ReplyRouter::note_exit(mesh::NodeId sender, const Frame& frame, Instant now) {
+  if (frame.ip.size() < sizeof(ExitBody)) return;
+  const WayIn way{mesh::principal_of(sender), frame.link};
+  const auto& [families, prefixes] = *reinterpret_cast<const ExitBody*>(frame.ip.data());
+  with_other_prefixes_.erase(way.site);
+  if (prefixes != digest_of(config_.prefixes)) with_other_prefixes_.insert(way.site);
+  if (way.link == kAnyLink && (announce::families_of(config_.prefixes) & ~families) == 0) {
+    exits_.erase(way);
+  } else {
+    exits_[way] = {families, now};
+  }
+}
+
 void ReplyRouter::reconsider(Instant now) {
   stand_ins_.clear();
   const auto has_lapsed = [now](const auto& entry) { return now - entry.second > kReportLife; };
   absl::erase_if(dead_ends_, has_lapsed);
   absl::erase_if(shortages_, has_lapsed);
+  absl::erase_if(exits_, [now](const auto& entry) { return now - entry.second.reported > kReportLife; });
 }
 
 mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {
@@ -36,21 +57,31 @@ mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {
   return with_standby_.contains(site) && is_reachable(mesh_, standby) ? standby : site;
 }
 
-void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
-  if (loss_towards(way.site) > kTolerableLoss || dead_ends_.contains(way)) {
-    const auto [entry, is_new] = stand_ins_.try_emplace(way);
-    if (is_new) entry->second = stand_in_for(way);
-    if (entry->second != way.site) way = {entry->second, kAnyLink};
-  }
-  send_to_site(kind, way, ip);
+void ReplyRouter::disown(WayIn way, ByteView ip) {
+  send_to_site(Frame::Kind::disowned, way, ends_of(ip), ip);
 }
 
-// `ip` is a whole TCP segment, in either direction.
-void ReplyRouter::send_to_site(Frame::Kind kind, WayIn way, ByteView ip) {
-  const packet::IpPacket parsed = packet::parse_ip(ip).value();
-  const auto& ports = *reinterpret_cast<const packet::Ports*>(parsed.payload.data());
-  const packet::Flow flow{parsed.ip.source, parsed.ip.destination, ports.source, ports.destination};
-  send_frame(mesh_, lane_of(mesh_, carrier_of(way.site), flow), {kind, way.link, ip});
+void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
+  const packet::Flow ends = ends_of(ip);
+  const announce::Families family = ends.client.is_v4() ? announce::kIpv4 : announce::kIpv6;
+  if (loss_towards(way.site) > kTolerableLoss || is_dead_end(way, family)) {
+    const auto [entry, is_new] = stand_ins_.try_emplace({way, family});
+    if (is_new) entry->second = stand_in_for(way, family);
+    if (entry->second != way.site) way = {entry->second, kAnyLink};
+  }
+  send_to_site(kind, way, ends, ip);
+}
+
+void ReplyRouter::send_to_site(Frame::Kind kind, WayIn way, const packet::Flow& ends, ByteView ip) {
+  send_frame(mesh_, lane_of(mesh_, carrier_of(way.site), ends), {kind, way.link, ip});
+}
+
+bool ReplyRouter::is_dead_end(WayIn way, announce::Families family) const {
+  const auto serves = [&](Link link, bool if_untold) {
+    const auto found = exits_.find(WayIn{way.site, link});
+    return found == exits_.end() ? if_untold : (found->second.families & family) != 0;
+  };
+  return dead_ends_.contains(way) || (!exits_.empty() && !serves(kAnyLink, true) && !serves(way.link, false));
 }
 
 double ReplyRouter::loss_towards(mesh::NodeId site) const {
@@ -58,13 +89,16 @@ double ReplyRouter::loss_towards(mesh::NodeId site) const {
   return peer != nullptr && peer->reachable ? peer->loss : 1;
 }
 
-mesh::NodeId ReplyRouter::stand_in_for(WayIn way) const {
+mesh::NodeId ReplyRouter::stand_in_for(WayIn way, announce::Families family) const {
   const config::Machine* troubled = config_.find_machine(way.site);
   const Location place = troubled == nullptr ? Location() : troubled->location;
   // Loss counts in steps, so that distance decides between sites that are about as well off.
   const auto rank = [&](const config::Machine* other) {
     const WayIn way_out{other->id, other->id == way.site ? way.link : kAnyLink};
-    return std::tuple(!reaches(other->id), dead_ends_.contains(way_out),
+    // In doubt, the site that brought the request is the likeliest to get the reply out.
+    const bool is_dead = is_dead_end(way_out, family);
+    return std::tuple(!reaches(other->id), is_dead,
+                      other->id != way.site && (is_dead || with_other_prefixes_.contains(other->id)),
                       static_cast<int>(loss_towards(other->id) / kTolerableLoss),
                       distance_km(place, other->location));
   };

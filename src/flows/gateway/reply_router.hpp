@@ -1,5 +1,5 @@
-// Sends a reply out through the site that last carried its flow or, if that site is gone, has no way out
-// or the way to it is congested, the nearest one to it that is better off.
+// Sends a reply out through the site that last carried its flow or, if that site is gone, has no way out for
+// that family, or the way to it is congested, the nearest one to it that is better off.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -30,25 +30,34 @@ class ReplyRouter {
   void reply(WayIn way, ByteView ip) { send(Frame::Kind::reply, way, ip); }
   /// Has a site tell the client that `missing`, a segment of its own, did not arrive.
   void nudge(WayIn way, ByteView missing) { send(Frame::Kind::nudge, way, missing); }
-  void disown(WayIn way, ByteView ip) { send_to_site(Frame::Kind::disowned, way, ip); }
+  void disown(WayIn way, ByteView ip);
   [[nodiscard]] bool reaches(mesh::NodeId site) const { return is_reachable(mesh_, carrier_of(site)); }
   void note_dead_end(mesh::NodeId sender, Link link, Instant now);
+  void note_exit(mesh::NodeId sender, const Frame& frame, Instant now);
   void note_shortage(mesh::NodeId sender, Instant now) { shortages_[mesh::principal_of(sender)] = now; }
   [[nodiscard]] bool is_short_of_cpu(mesh::NodeId site) const { return shortages_.contains(site); }
   /// Call a few times a second.
   void reconsider(Instant now);
 
  private:
+  struct Served {
+    announce::Families families = 0;
+    Instant reported;
+  };
+
   void send(Frame::Kind kind, WayIn way, ByteView ip);
-  void send_to_site(Frame::Kind kind, WayIn way, ByteView ip);
+  void send_to_site(Frame::Kind kind, WayIn way, const packet::Flow& ends, ByteView ip);
+  [[nodiscard]] bool is_dead_end(WayIn way, announce::Families family) const;
   [[nodiscard]] mesh::NodeId carrier_of(mesh::NodeId site) const;
   [[nodiscard]] double loss_towards(mesh::NodeId site) const;
-  [[nodiscard]] mesh::NodeId stand_in_for(WayIn way) const;
+  [[nodiscard]] mesh::NodeId stand_in_for(WayIn way, announce::Families family) const;
 
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
-  absl::flat_hash_map<WayIn, mesh::NodeId> stand_ins_;
+  absl::flat_hash_map<std::pair<WayIn, announce::Families>, mesh::NodeId> stand_ins_;
+  absl::flat_hash_map<WayIn, Served> exits_;  // Of the sites whose transits lack one of our families.
   absl::flat_hash_set<mesh::NodeId> with_standby_;
+  absl::flat_hash_set<mesh::NodeId> with_other_prefixes_;
   absl::flat_hash_map<WayIn, Instant> dead_ends_;         // When each was last reported.
   absl::flat_hash_map<mesh::NodeId, Instant> shortages_;  // Likewise.
 };

@@ -32,6 +32,8 @@ class Edge {
   virtual void reset_recent(mesh::RunId run) = 0;
   /// The links, kAnyLink among them, for which send() knows of no router that reaches the client.
   [[nodiscard]] virtual std::vector<Link> dead_ends() const { return {}; }
+  /// None while they are not known.
+  [[nodiscard]] virtual std::vector<Exit> exits() const { return {}; }
 };
 
 }  // namespace seawall::flows

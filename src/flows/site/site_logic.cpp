@@ -2,6 +2,7 @@
 
 #include "flows/directory/copies.hpp"
 #include "flows/segments.hpp"
+#include "mesh/capabilities.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -36,8 +37,9 @@ void SiteLogic::ask_for_replies() {
   tell_every_shard({Frame::Kind::summons});
 }
 
-void SiteLogic::tell_every_shard(const Frame& frame) {
+void SiteLogic::tell_every_shard(const Frame& frame, std::uint64_t capability) {
   for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
+    if ((gateway.capabilities & capability) != capability) continue;
     for (size_t shard = 0; shard < gateway.packet_lanes; ++shard)
       send_frame(mesh_, {gateway.id, mesh::packet_lane(shard)}, frame);
   }
@@ -99,6 +101,13 @@ void SiteLogic::handle_stray(const Forwarder::Stray& stray) {
 void SiteLogic::tell_dead_ends(Instant now) {
   next_dead_ends_ = now + 500ms;
   for (const Link link : edge_.dead_ends()) tell_every_shard({Frame::Kind::dead_end, link});
+  for (const auto& [link, families] : edge_.exits()) {
+    ExitBody body{families};
+    body.prefixes = digest_of(config_.prefixes);
+    tell_every_shard(
+        {Frame::Kind::exit, link, ByteView(reinterpret_cast<const std::uint8_t*>(&body), sizeof body)},
+        mesh::kKnowsExits);
+  }
 }
 
 void SiteLogic::offer_copies(Instant now) {

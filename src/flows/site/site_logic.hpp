@@ -40,7 +40,7 @@ class SiteLogic {
   void handle_directory(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now);
   void handle_stray(const Forwarder::Stray& stray);
   void tell_dead_ends(Instant now);
-  void tell_every_shard(const Frame& frame);
+  void tell_every_shard(const Frame& frame, std::uint64_t capability = 0);
   void offer_copies(Instant now);
   /// Needs the lock.
   void refresh(Instant now);

@@ -1,0 +1,12 @@
+// The bits of Peer::capabilities. Each stands for a message that not every release knows.
+#pragma once
+
+#include <cstdint>
+
+namespace seawall::mesh {
+
+constexpr std::uint64_t kKnowsExits = 1U << 0;  ///< flows::Frame::Kind::exit
+
+constexpr std::uint64_t kCapabilities = kKnowsExits;
+
+}  // namespace seawall::mesh
