@@ -1,6 +1,7 @@
 #include "announce/announcer.hpp"
 
 #include <spdlog/spdlog.h>
+#include <sys/socket.h>
 
 #include "announce/bird_config.hpp"
 #include "announce/channel.hpp"
@@ -12,7 +13,11 @@
 namespace seawall::announce {
 namespace {
 
-Session describe(const config::Neighbour& neighbour, Families announced, const wire::Report& report) {
+/// The kernel takes no message that is longer than the socket's buffer. This is several times the longest.
+constexpr int kOrderBufferBytes = 2 << 20;
+
+Session describe(const config::Neighbour& neighbour, Families announced, Families unserved,
+                 const wire::Report& report) {
   Session session{.neighbour = neighbour.name};
   Families carried = 0;
   for (const Protocol& wanted : protocols_for(neighbour, announced)) {
@@ -25,7 +30,9 @@ Session describe(const config::Neighbour& neighbour, Families announced, const w
       session.detail += (session.detail.empty() ? "" : "; over IPv6: ") + found->detail();
   }
   session.established = carried != 0;
-  if (session.established) session.lacking = announced & ~carried;
+  if (session.established) session.lacking = announced & (~carried | unserved);
+  if ((carried & unserved) != 0)
+    session.detail += fmt::format("; the filter serves no {}", name_of_family(unserved));
   session.detail += report.error();
   return session;
 }
@@ -86,7 +93,9 @@ class Announcer::Parts {
   Announcements wanted;
   std::set<std::string> barred;
   FiltersByNeighbour filters;
+  Abilities abilities;
   bool leaving = false;
+  bool is_order_stuck = false;
   bool knows_sessions;
   std::vector<std::string> password_needs;
   std::vector<Session> sessions;
@@ -133,7 +142,10 @@ class Announcer::Parts {
 
   void send_order() {
     if (!channel_) start_keeper();
-    if (!watch_) watch_.emplace(loop_, channel_.get(), [this] { take_reports(); });
+    if (!watch_) {
+      ::setsockopt(channel_.get(), SOL_SOCKET, SO_SNDBUFFORCE, &kOrderBufferBytes, sizeof kOrderBufferBytes);
+      watch_.emplace(loop_, channel_.get(), [this] { take_reports(); });
+    }
     if (inherited_) return;
     wire::Order order;
     order.set_hold_until_ns(deadline_.time_since_epoch().count());
@@ -142,22 +154,23 @@ class Announcer::Parts {
     for (const std::string& neighbour : barred) softened[neighbour] = {.announced = false};
     configs_due_ |= std::exchange(announced_, softened) != softened;
     if (configs_due_) {
-      order.set_announcing_config(
-          bird_config(config_, site(), passwords_, announced_, leaving ? FiltersByNeighbour{} : filters));
+      order.set_announcing_config(bird_config(config_, site(), passwords_, announced_,
+                                              leaving ? FiltersByNeighbour{} : filters, abilities));
       order.set_silent_config(bird_config(config_, site(), passwords_, silence()));
     }
     if (const auto end = farewells_.next_end()) retry_.set_no_later_than(*end);
-    if (send_on(channel_.get(), order)) {
-      configs_due_ = false;
-    } else {
-      retry_.set_no_later_than(now + 50ms);
-    }
+    is_order_stuck = !send_on(channel_.get(), order);
+    if (is_order_stuck) return retry_.set_no_later_than(now + 50ms);
+    configs_due_ = false;
   }
 
   void take_reports() {
     wire::Report report;
     Received received;
-    while ((received = receive_on(channel_.get(), report)) == Received::message) take(report);
+    while ((received = receive_on(channel_.get(), report)) == Received::message) {
+      take_next_hops(report);
+      take(report);
+    }
     if (received == Received::nothing) return;
     spdlog::error("the keeper of the BGP sessions has gone; starting another");
     watch_.reset();
@@ -167,6 +180,16 @@ class Announcer::Parts {
     retry_.set(Clock::now() + 1s);
   }
 
+  void take_next_hops(const wire::Report& report) {
+    std::multimap<std::string, IpAddress> next_hops;
+    for (const wire::Report::Protocol& protocol : report.protocols()) {
+      for (const std::string& text : protocol.next_hops()) {
+        if (const auto address = IpAddress::parse(text)) next_hops.emplace(protocol.name(), *address);
+      }
+    }
+    if (std::exchange(abilities.next_hops, next_hops) != next_hops) send_configs();
+  }
+
   void take(const wire::Report& report) {
     knows_sessions = true;
     withdrawn_after_.reset();
@@ -174,7 +197,8 @@ class Announcer::Parts {
       withdrawn_after_ = Instant(std::chrono::nanoseconds(report.withdrawn_after_ns()));
     }
     for (size_t i = 0; i < sessions.size(); ++i) {
-      const Session now = describe(site().neighbours[i], families_of(config_.prefixes), report);
+      const Session now =
+          describe(site().neighbours[i], families_of(config_.prefixes), abilities.unserved, report);
       const Session before = std::exchange(sessions[i], now);
       if (before.established != now.established)
         spdlog::info("the BGP session with {} is {}", now.neighbour, now.established ? "up" : "down");
@@ -261,6 +285,7 @@ bool Announcer::knows_sessions() const {
 std::vector<std::string> Announcer::needs() const {
   std::vector<std::string> needs = parts_->password_needs;
   if (std::ranges::none_of(parts_->sessions, &Session::established)) needs.emplace_back("a BGP session");
+  if (parts_->is_order_stuck) needs.emplace_back("a keeper of its BGP sessions that takes orders");
   return needs;
 }
 
@@ -268,7 +293,8 @@ void Announcer::on_change(std::function<void()> handler) {
   parts_->handlers.push_back(std::move(handler));
 }
 
-void Announcer::reconfigure() {
+void Announcer::reconfigure(Families unserved) {
+  parts_->abilities.unserved = unserved;
   parts_->reconfigure();
 }
 

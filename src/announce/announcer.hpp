@@ -61,8 +61,9 @@ class Announcer {
   /// Called when sessions() or withdrawn() has changed.
   void on_change(std::function<void()> handler);
 
-  /// Applies a reloaded config. Sessions whose settings are the same stay up.
-  void reconfigure();
+  /// Applies a reloaded config. Sessions whose settings are the same stay up. The `unserved` families are
+  /// not announced, and every session lacks them.
+  void reconfigure(Families unserved = 0);
   /// Gives up the keeper. If a hold is running, it is stretched by `grace`, in which the successor must start
   /// a hold of its own.
   Legacy hand_over(Duration grace);

@@ -15,7 +15,7 @@
 #include <sstream>
 #include <thread>
 
-#include "announce/families.hpp"
+#include "announce/interfaces.hpp"
 #include "base/error.hpp"
 
 namespace seawall::announce {
@@ -60,8 +60,8 @@ std::uint32_t exported_routes(absl::string_view line) {
 struct Channel {
   std::string name;
   bool is_up = false;
-  bool has_next_hop =
-      true;  ///< Without one, BIRD counts the routes as exported, and sends a withdrawal for each.
+  /// Without one, BIRD counts the routes as exported, and sends a withdrawal for each.
+  bool has_next_hop = true;
   std::uint32_t exported = 0;
 };
 
@@ -71,6 +71,17 @@ std::string_view obstacle_to(const Channel& channel) {
   if (channel.name == "ipv6") return "with no IPv6 next hop: give the interface an IPv6 address";
   return "with no IPv4 next hop: give the interface an IPv4 address, or have the neighbour enable extended "
          "next hops";
+}
+
+/// BIRD chooses a channel's next hop when the session starts, and keeps it whatever becomes of the address.
+void check_next_hop(absl::string_view chosen, const std::string& source, const Interfaces& host,
+                    Channel& channel, wire::Report::Protocol& session) {
+  const std::vector<std::string> hops = absl::StrSplit(chosen, ' ', absl::SkipEmpty());
+  const auto first = std::ranges::find_if(hops, [](const std::string& hop) { return hop != "::"; });
+  if (first != hops.end() && (*first == source || host.has(*first))) return;
+  const auto other = host.beside(source, channel.name == "ipv4" ? kIpv4 : kIpv6);
+  channel.has_next_hop = other.has_value();
+  if (other) session.add_next_hops(other->to_string());
 }
 
 void sum_up(const std::vector<Channel>& channels, wire::Report::Protocol& session) {
@@ -95,12 +106,16 @@ void sum_up(const std::vector<Channel>& channels, wire::Report::Protocol& sessio
 
 }  // namespace
 
-wire::Report parse_protocols(std::string_view reply) {
+wire::Report parse_protocols(std::string_view reply, std::string_view interfaces) {
   constexpr size_t kDetailColumn = 5;  // after name, protocol, table, state and time
   wire::Report report;
   std::vector<std::vector<Channel>> channels;  // by session
+  const Interfaces host(interfaces);
   bool in_session = false;
+  std::string source;
   for (const auto line : absl::StrSplit(std::string(reply), '\n')) {
+    // Only a line's start tells its field, since some hold a neighbour's own words.
+    absl::string_view field = absl::StripAsciiWhitespace(line);
     if (absl::StartsWith(line, "1002-")) {
       const std::vector<std::string> words = absl::StrSplit(line.substr(5), ' ', absl::SkipEmpty());
       in_session = words.size() >= kDetailColumn && words[1] == "BGP";
@@ -110,13 +125,16 @@ wire::Report parse_protocols(std::string_view reply) {
       session.set_detail(absl::StrJoin(words.begin() + kDetailColumn, words.end(), " "));
       session.set_established(session.detail().starts_with("Established"));
       channels.emplace_back();
-    } else if (in_session && absl::StrContains(line, " Channel ")) {
-      channels.back().push_back({std::string(line.substr(line.rfind(' ') + 1))});
+    } else if (in_session && absl::ConsumePrefix(&field, "Source address:")) {
+      source = std::string(absl::StripAsciiWhitespace(field));
+    } else if (in_session && absl::ConsumePrefix(&field, "Channel ")) {
+      channels.back().push_back({std::string(field)});
     } else if (in_session && !channels.back().empty()) {
       Channel& channel = channels.back().back();
-      if (absl::StrContains(line, " State: ")) channel.is_up = absl::EndsWith(line, " UP");
-      if (absl::StrContains(line, "BGP Next hop:")) channel.has_next_hop = !absl::EndsWith(line, " ::");
-      if (absl::StrContains(line, " Routes: ")) channel.exported = exported_routes(line);
+      if (absl::StartsWith(field, "State: ")) channel.is_up = absl::EndsWith(line, " UP");
+      if (absl::StartsWith(field, "Routes: ")) channel.exported = exported_routes(line);
+      if (absl::ConsumePrefix(&field, "BGP Next hop:"))
+        check_next_hop(field, source, host, channel, *report.mutable_protocols()->rbegin());
     }
   }
   for (int i = 0; i < report.protocols_size(); ++i) sum_up(channels[i], *report.mutable_protocols(i));
@@ -173,7 +191,7 @@ void Bird::configure(const std::string& config) {
 }
 
 wire::Report Bird::describe() {
-  wire::Report report = parse_protocols(ask("show protocols all\n"));
+  wire::Report report = parse_protocols(ask("show protocols all\n"), ask("show interfaces\n"));
   // While BIRD is still trying, the detail opens with the session's state.
   has_given_up_ = std::ranges::any_of(report.protocols(),
                                       [](const auto& one) { return one.detail().starts_with("Error"); });

@@ -11,8 +11,8 @@
 
 namespace seawall::announce {
 
-/// Reads the BGP sessions out of BIRD's reply to `show protocols all`.
-wire::Report parse_protocols(std::string_view reply);
+/// Reads the BGP sessions out of BIRD's replies to `show protocols all` and `show interfaces`.
+wire::Report parse_protocols(std::string_view reply, std::string_view interfaces);
 
 /// Keeps its config and socket in the working directory. After any call has thrown, destroy it: that ends its
 /// sessions, which withdraws whatever it was announcing.

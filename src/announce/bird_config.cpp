@@ -31,9 +31,19 @@ std::string_view flowspec_of(Families family) {
   return family == kIpv4 ? "flow4" : "flow6";
 }
 
-std::string export_filter(const config::BgpSettings& settings, config::Asn asn, Announcement announcement) {
+// In the filter, since BIRD takes a channel's own next hop only when the session starts.
+std::string set_next_hop(const Abilities& abilities, const std::string& protocol, Families family) {
+  for (const auto& [name, address] : abilities.next_hops) {
+    if (name == protocol && family_of(address) == family)
+      return fmt::format("      bgp_next_hop = {};\n", address.to_string());
+  }
+  return "";
+}
+
+std::string export_filter(const config::BgpSettings& settings, config::Asn asn, Announcement announcement,
+                          const std::string& next_hop) {
   if (!announcement.announced) return "none";
-  std::string text = "filter {\n      if source != RTS_STATIC then reject;\n";
+  std::string text = "filter {\n      if source != RTS_STATIC then reject;\n" + next_hop;
   std::vector<config::Community> communities = settings.communities;
   size_t prepends = std::min(announcement.prepends, kMaxPrepends);
   if (prepends > 0 && !settings.prepend_communities.empty()) {
@@ -167,7 +177,7 @@ std::vector<Protocol> protocols_for(const config::Neighbour& neighbour, Families
 
 std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
                         const Passwords& passwords, const Announcements& announcements,
-                        const FiltersByNeighbour& filters) {
+                        const FiltersByNeighbour& filters, const Abilities& abilities) {
   const IpAddress router_id = site.address.is_v4() ? site.address : IpAddress::from_v4(site.id.value);
   std::string text = fmt::format(
       "# Written by Seawall, and replaced at every change.\n"
@@ -189,16 +199,23 @@ std::string bird_config(const config::MeshConfig& mesh, const config::Machine& s
       UpstreamFilter filter =
           filters.contains(neighbour.name) ? filters.at(neighbour.name) : UpstreamFilter{};
       // Without a route through this link, a policer could only catch what is on its way to other sites.
+      // So could a rule on ports, and those sites may serve more of them than this one knows.
       if (!announcement.announced) filter.rest_bps.reset();
       rules = flow_rules(mesh, *mesh.find_site(site.site), neighbour, filter);
+      if (!announcement.announced)
+        std::erase_if(rules, [](const FlowRule& rule) { return !rule.ports.empty(); });
     }
     for (const auto& [name, session, families] : protocols_for(neighbour, announced)) {
       std::string channels;
       for (const Families family : kFamilies) {
         if ((families & family) == 0) continue;
-        if (neighbour.bgp.flowspec_rules > 0) text += flow_table(neighbour, family, rules);
-        channels += flow_channel(neighbour, family) +
-                    unicast_channel(session, family, export_filter(neighbour.bgp, asn, announcement));
+        const bool is_served = (abilities.unserved & family) == 0;
+        if (neighbour.bgp.flowspec_rules > 0)
+          text += flow_table(neighbour, family, is_served ? rules : std::vector<FlowRule>());
+        const std::string filter =
+            export_filter(neighbour.bgp, asn, is_served ? announcement : Announcement{.announced = false},
+                          set_next_hop(abilities, name, family));
+        channels += flow_channel(neighbour, family) + unicast_channel(session, family, filter);
       }
       text += fmt::format(
           kSession, fmt::arg("name", name), fmt::arg("local", session.local_address.to_string()),

@@ -31,8 +31,15 @@ struct Protocol {
 /// A neighbour with an address in each family has a session for each that is announced.
 std::vector<Protocol> protocols_for(const config::Neighbour& neighbour, Families announced);
 
+/// What the host can do just now.
+struct Abilities {
+  Families unserved = 0;  ///< Their sessions stay up, and carry no route.
+  /// By Protocol::name, where the next hop that BIRD chose for that address's family will not do.
+  std::multimap<std::string, IpAddress> next_hops;
+};
+
 std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
                         const Passwords& passwords, const Announcements& announcements,
-                        const FiltersByNeighbour& filters = {});
+                        const FiltersByNeighbour& filters = {}, const Abilities& abilities = {});
 
 }  // namespace seawall::announce

@@ -12,7 +12,7 @@
 namespace seawall::announce {
 namespace {
 
-/// BIRD's config reaches the keeper as one message, and the kernel takes about 200 KB.
+/// BIRD's config reaches the keeper as one message, and BIRD rereads it at every change.
 constexpr int kMaxRulesOfSite = 1500;
 /// Of the link's capacity. A policer below this would be as good as a drop.
 constexpr double kLeastPolicedShare = 0.01;

@@ -26,6 +26,8 @@ constexpr Duration kLongestFarewell = 35s;
 constexpr Duration kLongestRehearsal = 25s;
 /// For one that has nothing to take over, to show that it can start.
 constexpr Duration kBriefRehearsal = 2s;
+/// Between tries at a restart that the filter needs.
+constexpr Duration kRestAfterRehearsal = 5s;
 
 class Site {
  public:
@@ -124,11 +126,15 @@ class Site {
     spdlog::info(holding ? "announcing: the rules are fresh and the flows known" : "withdrawing");
   }
 
-  void make_room_for_rules() {
-    if (standby_ || is_making_way_) return;
+  /// Only a new process can make the filter's tables larger, or add those for IPv6.
+  void restart_for_tables(Instant now) {
+    if (standby_ && !is_successor_) next_restart_ = now + kRestAfterRehearsal;
+    if (standby_ || is_making_way_ || farewell_ || now < next_restart_) return;
     try {
-      if (carrier_.rule_room().take_wish_for_restart() || std::exchange(wants_ipv6_tables_, false))
-        begin_handover();
+      lacks_rule_room_ |= carrier_.rule_room().take_wish_for_restart();
+      if (!lacks_rule_room_ && !carrier_.dataplane().lacks_ipv6()) return;
+      next_restart_ = now + kRestAfterRehearsal;
+      begin_handover();
     } catch (const Error& refusal) {
       spdlog::error("{}", refusal.what());
     }
@@ -143,7 +149,7 @@ class Site {
 
   void tick(Instant now) {
     apply_gate(now);
-    make_room_for_rules();
+    restart_for_tables(now);
     tell_of_shortage();
     if (traffic_pass_) forwarded_by_standby_ = traffic_pass_->other_forwarded();
     const std::uint64_t forwarded = carrier_.tunnels().forwarded_packets() + forwarded_by_standby_;
@@ -165,11 +171,10 @@ class Site {
     });
     node_.on_reload([this] {
       carrier_.dataplane().reconfigure(node_.config(), carrier_.self());
-      wants_ipv6_tables_ = carrier_.dataplane().lacks_ipv6();
-      if (wants_ipv6_tables_) spdlog::info("restarting to make the filter's tables for IPv6");
+      if (carrier_.dataplane().lacks_ipv6()) spdlog::info("restarting to make the filter's tables for IPv6");
     });
     node_.on_reload([this] {
-      announcer_.reconfigure();
+      announcer_.reconfigure(carrier_.dataplane().lacks_ipv6() ? announce::kIpv6 : 0);
       carrier_.forwarding().update(carrier_.self(), announcer_.sessions());
       apply_gate(Clock::now());
     });
@@ -307,9 +312,10 @@ class Site {
   Timer dismissal_{node_.loop(), [this](Instant) { dismiss_standby(); }};
   bool holding_ = false;
   bool is_short_of_cpu_ = false;
-  bool wants_ipv6_tables_ = false;
+  bool lacks_rule_room_ = false;
   bool is_successor_ = false;
   bool is_making_way_ = false;
+  Instant next_restart_;
   std::string handover_error_;
   std::uint64_t forwarded_ = 0;
   std::uint64_t forwarded_by_standby_ = 0;

@@ -130,7 +130,8 @@ TEST_F(AskingForFilters, FrrReadsBackTheRulesAndTheyLapseWithTheHold) {
   EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].flow_rules == 8; }));
 
   announcer->set({{kOddName, {.announced = false}}});
-  EXPECT_TRUE(has_rules(5)) << "no policer without a route";
+  EXPECT_TRUE(has_rules(4)) << "no policer or rule on ports without a route";
+  EXPECT_THAT(frr.rules(), testing::Each(testing::Not(testing::HasSubstr("IP Protocol = 6"))));
   EXPECT_TRUE(eventually([&] { return !announcer->sessions()[0].exporting; }));
   announcer->hold_until(Clock::now() + 100ms);
   EXPECT_TRUE(has_rules(0, true));
