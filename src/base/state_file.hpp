@@ -12,6 +12,8 @@ class StateFile {
 
   /// Replaces any content that still waits. `on_saved` is called once this content is on disk.
   void save(std::string content, std::function<void()> on_saved = [] {});
+  /// Waits for one last try at writing the newest content. Nothing may be saved afterwards.
+  void finish();
 
   [[nodiscard]] const Path& path() const { return path_; }
   /// Whether the last write failed.
@@ -30,10 +32,11 @@ class StateFile {
   Path path_;
   mode_t mode_;
   std::optional<Write> waiting_;
+  std::shared_ptr<Write> writing_;
   std::optional<Instant> writing_since_;
   bool has_failed_ = false;
   Timer retry_;
-  ThreadPool disk_;
+  std::optional<ThreadPool> disk_;
 };
 
 }  // namespace seawall

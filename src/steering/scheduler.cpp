@@ -88,13 +88,13 @@ void Scheduler::on_report(SiteIndex site, SiteReport report, Instant now) {
     resized->sites[site].capacity_pps = report.capacity_pps;
     layout_ = std::move(resized);
   }
-  const bool could_wait = !report.lacking_gateway.empty() && report.is_silent;
+  const bool could_wait = !report.unknown.empty() && report.is_silent;
   heard_[site] = {std::move(report), now, now};
   // Until all sites have had time to report, none is known to be the last resort.
   const bool is_early = now - started_ < kSilenceMeansDown;
   const std::string& name = layout_->sites[site].name;
   if (could_wait && (is_early || has_up_to_date_transit(now))) {
-    if (std::exchange(state_.held_back[name], lacking_gateway(site)) != lacking_gateway(site)) ++revision_;
+    if (std::exchange(state_.held_back[name], unknown_to(site)) != unknown_to(site)) ++revision_;
   } else if (!is_early) {
     revision_ += state_.held_back.erase(name);
   }
@@ -108,7 +108,10 @@ void Scheduler::on_standbys_loads(SiteIndex site, std::vector<LinkLoad> loads, I
 bool Scheduler::has_up_to_date_transit(Instant now) const {
   ExportActions orders = state_.orders(*layout_);
   for (size_t link = 0; link < orders.size(); ++link) {
-    if (!lacking_gateway(layout_->links[link].site).empty()) orders[link] = ExportAction::withdraw;
+    const SiteIndex site = layout_->links[link].site;
+    if (!unknown_to(site).empty() &&
+        !heard_[site].report.up_to_date.contains(link - layout_->sites[site].links.front()))
+      orders[link] = ExportAction::withdraw;
   }
   return std::ranges::any_of(
       announce::kFamilies, [&](announce::Families family) { return sure_transits(orders, family, now) > 0; });
@@ -532,17 +535,19 @@ void Scheduler::log(Decision decision) {
 
 bool Scheduler::is_usable(LinkIndex link, Instant now) const {
   const SiteIndex site = layout_->links[link].site;
-  return is_alive(site, now) && !is_held_back(site) &&
-         heard_[site].report.usable[link - layout_->sites[site].links.front()];
+  const SiteReport& report = heard_[site].report;
+  const size_t neighbour = link - layout_->sites[site].links.front();
+  return is_alive(site, now) && report.usable[neighbour] &&
+         (!is_held_back(site) || report.up_to_date.contains(neighbour));
 }
 
 std::vector<std::string> Scheduler::stale_sites(const std::vector<bool>& drained, Instant now) const {
   std::vector<std::string> stale;
   for (size_t site = 0; site < heard_.size(); ++site) {
-    const std::string& gateway = lacking_gateway(site);
-    if (!gateway.empty() && !drained[site] && is_alive(site, now)) {
-      stale.push_back(fmt::format("the new mesh.toml at {}, which does not know the gateway {}",
-                                  layout_->sites[site].name, gateway));
+    const std::string& unknown = unknown_to(site);
+    if (!unknown.empty() && !drained[site] && is_alive(site, now)) {
+      stale.push_back(fmt::format("the new mesh.toml at {}, which does not know {}",
+                                  layout_->sites[site].name, describe_unknown(unknown)));
     }
   }
   return stale;

@@ -21,16 +21,22 @@ struct SiteReport {
   std::vector<Arrivals> arrivals;
   double capacity_bps = 0;  ///< Of the machines that announce. Zero leaves the layout's figures as they are.
   double capacity_pps = 0;
-  std::string lacking_gateway;       ///< One that runs, if the site's config lacks it.
-  bool is_silent = false;            ///< It cannot announce yet, or has been told not to.
+  std::string unknown;     ///< A running gateway's name, or a service's endpoint, that its config lacks.
+  bool is_silent = false;  ///< It cannot announce yet, or has been told not to.
   std::set<std::uint32_t> gateways;  ///< The ids of those in its config. Empty if it does not tell.
   std::map<size_t, announce::Families> lacking;  ///< By neighbour: what a usable one does not hear of.
+  std::set<size_t> up_to_date;  ///< The neighbours that are usable by a machine to which nothing is unknown.
 
   [[nodiscard]] announce::Families lacking_on(size_t neighbour) const {
     const auto found = lacking.find(neighbour);
     return found == lacking.end() ? 0 : found->second;
   }
 };
+
+/// Takes SiteReport::unknown.
+inline std::string describe_unknown(const std::string& unknown) {
+  return (Endpoint::parse(unknown) ? "the service at " : "the gateway ") + unknown;
+}
 
 /// The drains and pins that a site has last been told of.
 struct SiteOverrides {
@@ -82,10 +88,8 @@ class Scheduler {
   /// Whether sites have had time to report. Commands should wait for this.
   [[nodiscard]] bool is_informed() const { return !loads_.empty(); }
   [[nodiscard]] bool is_usable(LinkIndex link, Instant now) const;
-  /// A running gateway that the site's config lacks, or nothing.
-  [[nodiscard]] const std::string& lacking_gateway(SiteIndex site) const {
-    return heard_[site].report.lacking_gateway;
-  }
+  /// A running gateway or a service that the site's config lacks, or nothing.
+  [[nodiscard]] const std::string& unknown_to(SiteIndex site) const { return heard_[site].report.unknown; }
   /// Such a site does not begin to announce while one that lacks none has a transit. One that announces
   /// already goes on, since all are such sites while a new config is being handed out.
   [[nodiscard]] bool is_held_back(SiteIndex site) const {
@@ -93,8 +97,8 @@ class Scheduler {
   }
   /// For the drains of the site and its machines, and for its links in the layout.
   [[nodiscard]] Stamps stamps(SiteIndex site) const;
-  /// Names each undrained site whose config lacks a running gateway. Such a site cannot carry that
-  /// gateway's connections.
+  /// Names each undrained site whose config lacks a running gateway or a service. Such a site cannot
+  /// carry their connections.
   [[nodiscard]] std::vector<std::string> stale_sites(const std::vector<bool>& drained, Instant now) const;
   /// The last second's load, and the misses that it implies.
   [[nodiscard]] Forecast measured() const;

@@ -76,7 +76,7 @@ struct State {
   MachineNames drained_machines;         ///< Likewise with those that our config lacks.
   std::map<std::string, Stamps> stamps;  ///< By site.
 
-  std::map<std::string, std::string> held_back;  ///< By site: the gateway that it must first learn of.
+  std::map<std::string, std::string> held_back;  ///< By site: what it must first learn of.
   std::set<std::uint32_t> common_gateways;       ///< The ids of those that every announcing site knows.
 
   int shaping_tries_left = kShapingTries;

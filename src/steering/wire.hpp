@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/address.hpp"
+#include "base/random.hpp"
 #include "mesh/mesh.hpp"
 #include "steering/stamp.hpp"
 #include "steering/steering.pb.h"
@@ -18,6 +19,10 @@ inline std::string pack_client(const IpAddress& address) {
 inline IpAddress unpack_client(std::string packed) {
   packed.resize(packed.size() <= 3 ? 4 : 16);
   return IpAddress::from_bytes(as_bytes(packed));
+}
+
+inline std::uint32_t endpoint_digest(const Endpoint& endpoint) {
+  return static_cast<std::uint32_t>(stable_hash(endpoint.to_string()));
 }
 
 inline wire::UpstreamFilter pack_filter(const UpstreamFilter& filter) {
@@ -57,9 +62,19 @@ inline bool is_newer(const wire::Orders& a, const wire::Orders& b) {
   return std::pair(rank_of(a), a.generation()) > std::pair(rank_of(b), b.generation());
 }
 
-inline bool same_orders(const wire::Orders& a, const wire::Orders& b) {
+/// Orders that name no site are taken to be their holder's.
+inline bool are_for(const wire::Orders& orders, const std::string& site) {
+  return orders.site().empty() || orders.site() == site;
+}
+
+inline bool same_restraints(const wire::Orders& a, const wire::Orders& b) {
   return a.drained() == b.drained() && a.awaited_gateway() == b.awaited_gateway() &&
-         stamps_of(a) == stamps_of(b) && std::ranges::equal(a.common_gateways(), b.common_gateways()) &&
+         a.awaited_endpoint() == b.awaited_endpoint();
+}
+
+inline bool same_orders(const wire::Orders& a, const wire::Orders& b) {
+  return same_restraints(a, b) && stamps_of(a) == stamps_of(b) &&
+         std::ranges::equal(a.common_gateways(), b.common_gateways()) &&
          std::ranges::equal(a.drained_machines(), b.drained_machines()) &&
          a.actions().size() == b.actions().size() &&
          std::all_of(a.actions().begin(), a.actions().end(), [&](const auto& entry) {

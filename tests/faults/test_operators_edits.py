@@ -67,7 +67,6 @@ def test_explain_does_not_say_that_a_blocked_address_passes_during_a_hold():
     assert code != 0 or "passes" not in text or "hold" in text.lower(), text
 
 
-@pytest.mark.open_bug("a pin is kept by the neighbour's name alone")
 def test_renaming_a_neighbour_does_not_lift_its_pin():
     mesh = Mesh(sites={"s1": [link(1)], "s2": [link(2)]}).up()
     require(until(lambda: set(mesh.router.routes()) == {1, 2}, 30), "a site does not announce")
@@ -78,8 +77,7 @@ def test_renaming_a_neighbour_does_not_lift_its_pin():
         for name in mesh.nodes():
             mesh.try_reload(name)
     is_announced = until(lambda: 2 in mesh.router.routes(), 15)
-    with excused_if(1 in mesh.router.routes()):
-        assert not is_announced
+    assert not is_announced and 1 in mesh.router.routes()
 
 
 @pytest.mark.open_bug("a retirement is kept by the origin's name alone")

@@ -89,14 +89,14 @@ TEST_F(ThreeMachines, CleanLoadAddsUpAndAGatewayIsKnownOnlyIfAllThatServeKnowIt)
       .loads = {{.bits_per_s = 5, .clean_bits_per_s = 2}, {}}, .usable = {true, true}, .gateways = {1, 2}};
   SiteReport stale = fresh;
   stale.gateways = {1};
-  stale.lacking_gateway = "g2";
+  stale.unknown = "g2";
   stale.is_silent = true;
   site.on_report(0, fresh, drained, now);
   site.on_report(1, stale, drained, now);
   const SiteReport whole = site.on_report(2, fresh, drained, now).value();
   EXPECT_EQ(whole.loads[0].clean_bits_per_s, 6);
   EXPECT_EQ(whole.gateways, stale.gateways);
-  EXPECT_EQ(whole.lacking_gateway, "g2");
+  EXPECT_EQ(whole.unknown, "g2");
   EXPECT_TRUE(whole.is_silent);
   EXPECT_EQ(site.on_report(2, fresh, {"m1"}, now)->gateways, fresh.gateways);
   EXPECT_THAT(site.objection({"m1"}, {}, now), Optional(HasSubstr("lacks the gateway g2")));

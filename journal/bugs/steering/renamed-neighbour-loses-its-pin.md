@@ -4,6 +4,8 @@
 
 **Cause.** A pin is kept under `SITE/NEIGHBOUR`, and `read_overrides` (`src/steering/state.cpp`) sets one with an unknown name aside.
 
-**Fix.** It is not fixed yet.
+**Fix.** The leader stores the addresses of each site and link, and moves pins, drains and the plan to the name that has those addresses now (`steering/renames.hpp`). A site that reloads before the leader gives the new name the old one's action.
 
-**Test.** `test_renaming_a_neighbour_does_not_lift_its_pin` in `tests/faults/test_operators_edits.py`.
+**Cost.** An edit that changes both the name and all addresses is a new neighbour. So is a rename before a leader of this release has stored the addresses once.
+
+**Test.** `test_renaming_a_neighbour_does_not_lift_its_pin` in `tests/faults/test_operators_edits.py`, and `new_names` in `tests/faults/test_last_routes.py`.

@@ -99,6 +99,10 @@ struct DrainRequest {
     for (const std::string& name : body.at("sites").get<std::vector<std::string>>()) {
       if (const auto site = leader.scheduler().layout().find_site(name)) {
         sites.push_back(*site);
+        // A machine that was drained among others may now be the whole site, and bear its name.
+        const std::vector<config::Machine>& all = leader.sites()[*site].site().machines;
+        if (!drained && all.size() == 1 && machines.erase(all[0].name) > 0)
+          named_machines.insert(all[0].name);
         continue;
       }
       const std::string machine = machine_named(name, leader);
@@ -113,12 +117,16 @@ struct DrainRequest {
   MachineNames machines;  ///< All that are to be drained afterwards.
 };
 
+std::optional<std::string> machines_objection(const MachineNames& drained, const Leader& leader) {
+  for (const SiteMachines& site : leader.sites()) {
+    if (auto objection = site.objection(leader.drained_machines(), drained, Clock::now())) return objection;
+  }
+  return std::nullopt;
+}
+
 /// Throws InputError.
 void check_machines_may_drain(const MachineNames& drained, const Leader& leader) {
-  for (const SiteMachines& site : leader.sites()) {
-    if (const auto objection = site.objection(leader.drained_machines(), drained, Clock::now()))
-      throw InputError("{}", *objection);
-  }
+  if (const auto objection = machines_objection(drained, leader)) throw InputError("{}", *objection);
 }
 
 Json export_with_machines(Leader& leader) {
@@ -174,6 +182,17 @@ std::vector<LinkAction> actions_to_drain(const Scheduler& scheduler, const std::
     }
   }
   return changes;
+}
+
+/// With the capacities that the sites have while those machines are drained.
+std::shared_ptr<const Layout> layout_without(const MachineNames& drained, Leader& leader) {
+  auto layout = std::make_shared<Layout>(leader.scheduler().layout());
+  for (size_t site = 0; site < layout->sites.size(); ++site) {
+    const SiteReport whole = leader.sites()[site].sum(drained, Clock::now());
+    layout->sites[site].capacity_bps = whole.capacity_bps;
+    layout->sites[site].capacity_pps = whole.capacity_pps;
+  }
+  return layout;
 }
 
 /// Why the drain should not go ahead, if there is a reason.
@@ -259,23 +278,29 @@ class Api {
     if (leader == nullptr) return;
     const Json body = request.json();
     const Scheduler& scheduler = leader->scheduler();
-    const std::vector<SiteIndex> sites = DrainRequest(drained, body, *leader).sites;
+    const DrainRequest wanted(drained, body, *leader);
     spdlog::info("steering: {} {} by {}", request.path, body.at("sites").dump(), request.user);
-    if (body.value("force", false) || sites.empty()) return finish_drain(drained, body, respond);
-    const Situation situation = scheduler.situation(Goal::relieve, Clock::now());
+    if (body.value("force", false)) return finish_drain(drained, body, respond);
+    if (const auto objection = machines_objection(wanted.machines, *leader))
+      return respond(Response::error(kConflict, *objection));
+    Situation situation = scheduler.situation(Goal::relieve, Clock::now());
+    situation.layout = layout_without(leader->drained_machines(), *leader);
+    const auto resized = layout_without(wanted.machines, *leader);
+    if (wanted.sites.empty() && (!drained || *resized == *situation.layout))
+      return finish_drain(drained, body, respond);
     services_.planners.run(
-        [situation, changes = actions_to_drain(scheduler, sites, drained),
+        [situation, resized, changes = actions_to_drain(scheduler, wanted.sites, drained),
          replan = scheduler.mode() == Mode::automatic] {
-          return objection_to(look_ahead(situation, changes, replan), *situation.layout);
+          return objection_to(look_ahead(situation, changes, replan, resized), *situation.layout);
         },
-        [api = *this, body, respond, drained,
-         others = scheduler.state().drained](const Outcome<std::optional<std::string>>& objection) {
+        [api = *this, body, respond, drained, others = scheduler.state().drained,
+         machines = leader->drained_machines()](const Outcome<std::optional<std::string>>& objection) {
           if (!objection.value) return respond(Response::error(500, objection.error));
           if (*objection.value) return respond(Response::error(kConflict, **objection.value));
           // Two drains that each fit may not fit together.
           Leader* present = api.leader_or_refuse(respond);
           if (present == nullptr) return;
-          if (present->scheduler().state().drained != others)
+          if (present->scheduler().state().drained != others || present->drained_machines() != machines)
             return respond(Response::error(kUnavailable, "another drain came first; try again"));
           api.finish_drain(drained, body, respond);
         });

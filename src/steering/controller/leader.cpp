@@ -47,7 +47,16 @@ SiteReport read_report(const wire::Report& report, SiteIndex site, const Layout&
   return read;
 }
 
+/// For orders that name no site: whether their drain was that of one which has since been removed.
+bool has_closed_sites_drain(const wire::Orders& orders, const State& state) {
+  return orders.site().empty() && std::ranges::any_of(state.other_drains, [&](const std::string& closed) {
+           return state.stamps.contains(closed) &&
+                  stamp_of(state.stamps.at(closed), kDrain) == stamp_of(stamps_of(orders), kDrain);
+         });
+}
+
 SiteOverrides read_overrides(const wire::Orders& orders, const config::Site& site) {
+  if (!are_for(orders, site.name)) return {};
   SiteOverrides read{
       .drained = orders.drained() && orders.awaited_gateway().empty(),
       .stamps = stamps_of(orders),
@@ -63,30 +72,38 @@ SiteOverrides read_overrides(const wire::Orders& orders, const config::Site& sit
   return read;
 }
 
-/// A running gateway that the site's config lacks. A site that lists none does not tell.
-std::string lacking_gateway(const wire::Report& report, node::Node& node) {
+/// See SiteReport::unknown. A site that lists none of a kind does not tell.
+std::string unknown_to(const wire::Report& report, node::Node& node) {
   if (report.gateways().empty()) return {};
   for (const config::Gateway* gateway : node.config().gateways()) {
     const mesh::Peer* peer = node.mesh().find_peer(gateway->id);
     if (peer != nullptr && peer->reachable && std::ranges::count(report.gateways(), gateway->id.value) == 0)
       return gateway->name;
   }
+  if (report.endpoints().empty()) return {};
+  for (const Endpoint& endpoint : node.config().endpoints()) {
+    if (std::ranges::count(report.endpoints(), endpoint_digest(endpoint)) == 0) return endpoint.to_string();
+  }
   return {};
 }
 
-bool is_told_to_drain(const Scheduler& scheduler, SiteIndex site) {
-  return scheduler.state().drained[site] || scheduler.is_held_back(site);
-}
-
-std::string awaited_gateway(const Scheduler& scheduler, SiteIndex site) {
-  return scheduler.is_held_back(site) && !scheduler.state().drained[site]
-             ? scheduler.state().held_back.at(scheduler.layout().sites[site].name)
-             : "";
+/// The fields that keep the site's machines from announcing.
+wire::Orders restraints_on(const Scheduler& scheduler, SiteIndex site) {
+  wire::Orders orders;
+  orders.set_drained(scheduler.state().drained[site]);
+  if (orders.drained() || !scheduler.is_held_back(site)) return orders;
+  const std::string& awaited = scheduler.state().held_back.at(scheduler.layout().sites[site].name);
+  if (Endpoint::parse(awaited)) {
+    orders.set_awaited_endpoint(awaited);
+  } else {
+    orders.set_drained(true);
+    orders.set_awaited_gateway(awaited);
+  }
+  return orders;
 }
 
 bool is_outdated(const wire::Orders& orders, const Scheduler& scheduler, SiteIndex site) {
-  return orders.drained() != is_told_to_drain(scheduler, site) ||
-         orders.awaited_gateway() != awaited_gateway(scheduler, site) ||
+  return !same_restraints(orders, restraints_on(scheduler, site)) ||
          stamps_of(orders) != scheduler.stamps(site) ||
          !std::ranges::equal(orders.common_gateways(), scheduler.state().common_gateways);
 }
@@ -112,11 +129,16 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
       term_(term),
       founded_ms_(services.store.epoch().founded_ms),
       layout_(std::make_shared<Layout>(services.node.config())),
+      addresses_(addresses_of(services.node.config().sites)),
       planning_(std::in_place) {
   const Instant now = Clock::now();
-  scheduler_.emplace(layout_, services.atlas, services.node.config().steering,
-                     stored.is_null() ? State(*layout_, now) : load_state(stored, *layout_, now), now,
-                     term_.value);
+  scheduler_.emplace(
+      layout_, services.atlas, services.node.config().steering,
+      stored.is_null()
+          ? State(*layout_, now)
+          : load_state(follow_renames(stored, stored.value("addresses", Addresses()), addresses_), *layout_,
+                       now),
+      now, term_.value);
   if (!stored.is_null()) {
     generation_ = stored.at("generation");
     imported_ = {stored.value("imported_in_term", std::uint64_t{})};
@@ -149,12 +171,15 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
     auto loads = machines.on_standbys_loads(machine, std::move(read.loads), now);
     return scheduler_->on_standbys_loads(*site, std::move(loads), now);
   }
-  read.lacking_gateway = lacking_gateway(report, services_.node);
-  read.is_silent =
-      report.orders().drained() || std::ranges::none_of(report.links(), &wire::Report::Link::usable);
+  read.unknown = unknown_to(report, services_.node);
+  read.is_silent = report.orders().drained() || !report.orders().awaited_endpoint().empty() ||
+                   std::ranges::none_of(report.links(), &wire::Report::Link::usable);
   if (auto whole = machines.on_report(machine, std::move(read), drained_machines(), now))
     scheduler_->on_report(*site, std::move(*whole), now);
-  if (scheduler_->recall(*site, read_overrides(report.orders(), machines.site()), now)) {
+  SiteOverrides overrides = read_overrides(report.orders(), machines.site());
+  if (has_closed_sites_drain(report.orders(), scheduler_->state()))
+    overrides.drained = scheduler_->state().drained[*site];
+  if (scheduler_->recall(*site, overrides, now)) {
     spdlog::warn("steering: the store had lost commands for {}; keeping its drain and pins",
                  configured->site);
     needs_generation_ = true;
@@ -240,7 +265,9 @@ void Leader::tick(Instant now) {
 
 void Leader::reconfigure(Instant now) {
   auto layout = std::make_shared<Layout>(services_.node.config());
-  State state = load_state(save_state(scheduler_->state(), *layout_, now), *layout, now);
+  const Addresses before = std::exchange(addresses_, addresses_of(services_.node.config().sites));
+  State state = load_state(follow_renames(save_state(scheduler_->state(), *layout_, now), before, addresses_),
+                           *layout, now);
   scheduler_.emplace(layout, services_.atlas, services_.node.config().steering, std::move(state), now,
                      term_.value);
   if (calls_for_reshaping(*layout_, sites_, *layout, services_.node.config())) scheduler_->reshape();
@@ -288,9 +315,10 @@ void Leader::write() {
     if (stored && write_wanted_) write();
   });
   services_.writer.run(
-      [state = scheduler_->state(), layout = layout_, generation = generation_, imported = imported_,
-       now = written_at_] {
+      [state = scheduler_->state(), layout = layout_, addresses = addresses_, generation = generation_,
+       imported = imported_, now = written_at_] {
         nlohmann::json saved = save_state(state, *layout, now);
+        saved["addresses"] = addresses;
         saved["generation"] = generation;
         saved["imported_in_term"] = imported.value;
         return dump_within(std::move(saved), store::kMaxWriteBytes);
@@ -302,13 +330,12 @@ void Leader::write() {
 }
 
 wire::Orders Leader::orders_for(SiteIndex site) const {
-  wire::Orders orders;
+  wire::Orders orders = restraints_on(*scheduler_, site);
+  orders.set_site(layout_->sites[site].name);
   orders.set_generation(generation_);
   orders.set_term(term_.value);
   orders.set_founded_ms(founded_ms_);
   orders.set_names_every_link(true);
-  orders.set_drained(is_told_to_drain(*scheduler_, site));
-  orders.set_awaited_gateway(awaited_gateway(*scheduler_, site));
   for (const auto& [subject, stamp] : scheduler_->stamps(site)) {
     wire::Stamp& sent = (*orders.mutable_stamps())[subject];
     sent.set_term(stamp.term);

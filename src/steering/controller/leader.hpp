@@ -5,6 +5,7 @@
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
 #include "steering/controller/site_machines.hpp"
+#include "steering/renames.hpp"
 #include "steering/wire.hpp"
 #include "store/store.hpp"
 
@@ -64,6 +65,7 @@ class Leader {
   std::uint64_t founded_ms_;
   store::Term imported_;
   std::shared_ptr<const Layout> layout_;  // With every machine in service, unlike the scheduler's.
+  Addresses addresses_;                   // Of that layout.
   std::vector<SiteMachines> sites_;
   std::optional<Scheduler> scheduler_;
   std::optional<Lifetime> planning_;  // Ends with the layout that a search is for.

@@ -14,11 +14,11 @@ double fullness_of(const SiteReport& report) {
   return std::max(total.bits_per_s / report.capacity_bps, total.packets_per_s / report.capacity_pps);
 }
 
-/// Only the machines that lack a gateway obey an order to wait for it, so only their silence counts.
+/// Only the machines that lack something obey an order to wait for it, so only their silence counts.
 void add_gateways(SiteReport& whole, const SiteReport& machine) {
-  if (!machine.lacking_gateway.empty()) {
-    whole.is_silent = machine.is_silent && (whole.is_silent || whole.lacking_gateway.empty());
-    whole.lacking_gateway = machine.lacking_gateway;
+  if (!machine.unknown.empty()) {
+    whole.is_silent = machine.is_silent && (whole.is_silent || whole.unknown.empty());
+    whole.unknown = machine.unknown;
   }
   if (machine.gateways.empty()) return;
   if (whole.gateways.empty()) whole.gateways = machine.gateways;
@@ -87,6 +87,7 @@ SiteReport SiteMachines::sum(const MachineNames& drained, Instant now) const {
       // The link carries a family while any machine does.
       whole.lacking[link] = report->lacking_on(link) & (whole.usable[link] ? whole.lacking[link] : ~0);
       whole.usable[link] = true;
+      if (report->unknown.empty()) whole.up_to_date.insert(link);
     }
   }
   // A site with none in service announces nothing, and is forecast as it will be when they are all back.
@@ -100,9 +101,9 @@ std::optional<std::string> SiteMachines::objection(const MachineNames& before, c
                                                    Instant now) const {
   const SiteReport with = sum(before, now);
   const SiteReport without = sum(after, now);
-  if (with.lacking_gateway.empty() && !without.lacking_gateway.empty()) {
-    return fmt::format("moved connections could hang: the machine's mesh.toml lacks the gateway {}",
-                       without.lacking_gateway);
+  if (with.unknown.empty() && !without.unknown.empty()) {
+    return fmt::format("moved connections could hang: the machine's mesh.toml lacks {}",
+                       describe_unknown(without.unknown));
   }
   if (in_service(after, now) >= in_service(before, now)) return std::nullopt;
   for (size_t link = 0; link < with.usable.size(); ++link) {
@@ -110,6 +111,14 @@ std::optional<std::string> SiteMachines::objection(const MachineNames& before, c
       return fmt::format(
           "no machine of {0} would be left to announce to {1}; to move its clients, drain {0} itself",
           site_.name, site_.neighbours[link].name);
+    }
+    if (with.up_to_date.contains(link) && !without.up_to_date.contains(link)) {
+      return fmt::format("moved connections could hang: the other machines of {} do not know {}", site_.name,
+                         describe_unknown(without.unknown));
+    }
+    if (const announce::Families lost = without.lacking_on(link) & ~with.lacking_on(link); lost != 0) {
+      return fmt::format("no machine of {} would be left to announce our {} prefixes to {}", site_.name,
+                         lost == announce::kIpv4 ? "IPv4" : "IPv6", site_.neighbours[link].name);
     }
   }
   if (fullness_of(without) <= std::max(1.0, fullness_of(with))) return std::nullopt;

@@ -1,6 +1,6 @@
 // Makes one site of its machines, for the planner: their loads add up, a link is usable while any of them
-// could announce there, and the capacity is that of those in service. It knows a gateway only if all do
-// that are not drained.
+// could announce there, and the capacity is that of those in service. It knows a gateway or a
+// service only if all do that are not drained.
 #pragma once
 
 #include "steering/scheduler.hpp"
@@ -25,6 +25,8 @@ class SiteMachines {
   /// It is alive, and could announce to some neighbour.
   [[nodiscard]] bool is_up(size_t machine, Instant now) const;
   [[nodiscard]] size_t in_service(const MachineNames& drained, Instant now) const;
+  /// The whole site's report, if those machines were the drained ones.
+  [[nodiscard]] SiteReport sum(const MachineNames& drained, Instant now) const;
   /// Why the site should not go from one set of drained machines to the other, if there is a reason.
   [[nodiscard]] std::optional<std::string> objection(const MachineNames& before, const MachineNames& after,
                                                      Instant now) const;
@@ -37,7 +39,6 @@ class SiteMachines {
   };
 
   [[nodiscard]] const SiteReport* standing_report(size_t machine, Instant now) const;
-  [[nodiscard]] SiteReport sum(const MachineNames& drained, Instant now) const;
 
   config::Site site_;
   Instant started_;

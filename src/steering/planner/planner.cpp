@@ -114,9 +114,11 @@ Proposal search(std::span<const Worlds> worlds, const Situation& situation) {
                     [&](Trial& trial) { return anneal(trial, situation, 2 * effort_for(situation)); });
 }
 
-Prospect look_ahead(Situation situation, const std::vector<LinkAction>& changes, bool replan) {
+Prospect look_ahead(Situation situation, const std::vector<LinkAction>& changes, bool replan,
+                    const std::shared_ptr<const Layout>& resized) {
   const std::array worlds{guess_worlds(situation)};
   Forecast before = Trial(worlds, situation).forecast();
+  if (resized) situation.layout = resized;
   for (const auto& [link, action] : changes) {
     situation.start[link] = action;
     situation.fixed[link] = action == ExportAction::withdraw;

@@ -16,10 +16,12 @@ Proposal propose(const Situation& situation);
 Proposal search(std::span<const Worlds> worlds, const Situation& situation);
 
 /// What would become of the present load if some links were set so, and the rest planned afresh if `replan`.
+/// `resized` is the layout with the capacities that sites would then have, if those change.
 struct Prospect {
   Forecast before;
   Forecast after;
 };
-Prospect look_ahead(Situation situation, const std::vector<LinkAction>& changes, bool replan);
+Prospect look_ahead(Situation situation, const std::vector<LinkAction>& changes, bool replan,
+                    const std::shared_ptr<const Layout>& resized = nullptr);
 
 }  // namespace seawall::steering

@@ -2,9 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <boost/asio/post.hpp>
-
 #include "base/error.hpp"
+#include "steering/renames.hpp"
 #include "steering/site/load_report.hpp"
 #include "steering/site/sflow.hpp"
 
@@ -17,6 +16,8 @@ constexpr Duration kRefusalShown = 3s;   // A leader repeats refused orders ever
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
 
 bool is_drained(const wire::Orders& orders, const config::MeshConfig& config) {
+  const auto awaited = Endpoint::parse(orders.awaited_endpoint());
+  if (awaited && config.find_service(*awaited) == nullptr) return true;
   return orders.drained() &&
          std::ranges::count(config.gateways(), orders.awaited_gateway(), &config::Gateway::name) == 0;
 }
@@ -31,6 +32,7 @@ ExportAction action_for(const wire::Orders& orders, const std::string& neighbour
 }
 
 bool lacks_commands(const wire::Orders& orders, const wire::Orders& heard, const std::string& machine) {
+  if (!are_for(heard, orders.site())) return false;
   return std::ranges::any_of(stamps_of(heard), [&, stamps = stamps_of(orders)](const auto& entry) {
     const auto& [subject, stamp] = entry;
     return (subject == kDrain || subject == drain_of(machine) || orders.actions().contains(subject)) &&
@@ -48,6 +50,7 @@ wire::Orders as_given(wire::Orders held) {
   held.clear_format();
   held.clear_owner();
   held.clear_kept();
+  held.clear_neighbours();
   held.clear_heard_term();
   held.clear_heard_founded_ms();
   return held;
@@ -73,7 +76,7 @@ std::optional<wire::Orders> decode_orders(ByteView payload) {
 SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited)
     : node_(node),
       hooks_(std::move(hooks)),
-      orders_file_(node.directories().state / "steering-orders"),
+      orders_file_(node.loop(), node.directories().state / "steering-orders"),
       inherited_(std::move(inherited)),
       is_successor_(!inherited_.empty()),
       machines_in_service_(site().machines.size()),
@@ -95,13 +98,14 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherite
     loads_.assign(self().neighbours.size(), {});
     sampled_.clear();
     listen_for_sflow();
+    note_neighbours();
     obey();
   });
   publish();
 }
 
 SiteEnd::~SiteEnd() {
-  saver_.join();
+  orders_file_.finish();
 }
 
 void SiteEnd::on_arrival(const IpAddress& client, size_t link) {
@@ -122,14 +126,15 @@ bool SiteEnd::has_orders(Instant now) const {
 
 void SiteEnd::load_orders() {
   try {
-    if (!std::filesystem::exists(orders_file_)) return;
-    auto stored = decode_orders(as_bytes(read_file(orders_file_)));
+    if (!std::filesystem::exists(orders_file_.path())) return;
+    auto stored = decode_orders(as_bytes(read_file(orders_file_.path())));
     if (!stored || stored->format() != kStoredFormat) throw Error("it is damaged, or of another format");
     if (stored->has_owner() && stored->owner() != owner_of(node_)) throw Error("it is another site's");
     orders_ = std::move(*stored);
   } catch (const std::exception& error) {
-    return spdlog::warn("ignoring {}: {}", orders_file_.string(), error.what());
+    return spdlog::warn("ignoring {}: {}", orders_file_.path().string(), error.what());
   }
+  note_neighbours();
   obey();
 }
 
@@ -157,11 +162,13 @@ void SiteEnd::take_siblings(const mesh::Peer& from, ByteView payload) {
   const Instant now = Clock::now();
   siblings_.on_answer(from.id, std::move(*answer), now);
   const wire::Orders* agreed = siblings_.agreed_orders(node_.config().gateways().size(), now);
-  if (agreed != nullptr && is_sound(*agreed) && is_newer(*agreed, orders_) && take_orders(*agreed))
+  if (agreed != nullptr && is_sound(*agreed) && are_for(*agreed, site().name) && is_newer(*agreed, orders_) &&
+      take_orders(*agreed))
     filters_.outdate();
 }
 
 bool SiteEnd::take_orders(wire::Orders orders) {
+  if (orders.site().empty()) orders.set_site(site().name);
   if (rank_of(orders) < latest_rank(orders_) || lacks_commands(orders, orders_, self().name)) return false;
   const bool changed = !same_orders(orders, orders_);
   const bool is_news = is_newer(orders, orders_);
@@ -173,23 +180,27 @@ bool SiteEnd::take_orders(wire::Orders orders) {
   }
   orders_ = std::move(orders);
   inherited_.clear();
+  note_neighbours();
   obey();
   if (changed) spdlog::info("steering: obeying orders {}", orders_.generation());
   if (is_news) save_orders();
   return true;
 }
 
+void SiteEnd::note_neighbours() {
+  const wire::Orders before = orders_;
+  for (const config::Neighbour& neighbour : self().neighbours) {
+    const std::string former =
+        std::exchange((*orders_.mutable_neighbours())[ends_of(neighbour)], neighbour.name);
+    if (!former.empty() && former != neighbour.name)
+      (*orders_.mutable_kept())[neighbour.name] = static_cast<std::uint32_t>(action_for(before, former));
+  }
+}
+
 void SiteEnd::save_orders() {
   orders_.set_format(kStoredFormat);
   orders_.set_owner(owner_of(node_));
-  asio::post(saver_, [file = orders_file_, bytes = orders_.SerializeAsString()] {
-    try {
-      write_file(file, bytes);
-    } catch (const std::exception& error) {
-      spdlog::warn("steering: {}; after a restart this site will need the leader to repeat its orders",
-                   error.what());
-    }
-  });
+  orders_file_.save(orders_.SerializeAsString());
 }
 
 bool SiteEnd::is_machine_drained() const {
@@ -289,8 +300,10 @@ wire::Report SiteEnd::report() const {
   report.set_arrivals_per_client(static_cast<float>(arrivals_) /
                                  static_cast<float>(std::max<size_t>(1, sampled_.size())));
   *report.mutable_orders() = orders_;
+  report.mutable_orders()->clear_neighbours();
   report.set_confirmed(confirmed_ && !filters_.need_repeating(orders_.generation(), Clock::now()));
   for (const config::Gateway* gateway : node_.config().gateways()) report.add_gateways(gateway->id.value);
+  for (const Endpoint& endpoint : node_.config().endpoints()) report.add_endpoints(endpoint_digest(endpoint));
   return report;
 }
 

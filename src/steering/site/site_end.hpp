@@ -3,10 +3,10 @@
 // too.
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
 #include <set>
 
 #include "announce/announcement.hpp"
+#include "base/state_file.hpp"
 #include "mesh/udp_socket.hpp"
 #include "node/node.hpp"
 #include "steering/site/held_filters.hpp"
@@ -63,6 +63,8 @@ class SiteEnd {
   [[nodiscard]] bool is_machine_drained() const;
   void tell_siblings(config::NodeId gateway);
   void tick(Instant now);
+  /// Gives a renamed neighbour its old name's action, until the leader knows the new one.
+  void note_neighbours();
   void save_orders();
   void obey();
   void listen_for_sflow();
@@ -73,11 +75,10 @@ class SiteEnd {
 
   node::Node& node_;
   Hooks hooks_;
-  Path orders_file_;
+  StateFile orders_file_;
   wire::Orders orders_;
   announce::Announcements inherited_;
   bool is_successor_;
-  asio::thread_pool saver_{1};  // A stalled disk must not stall the site.
   bool confirmed_ = false;
   Instant refusing_until_;  // It has lately had orders from a store that was replaced.
   HeldFilters filters_;
