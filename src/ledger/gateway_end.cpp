@@ -49,9 +49,13 @@ GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect re
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
 }
 
+bool GatewayEnd::has_new_secret() const {
+  return Keyring::load(node_.directories().config / identity::files::kLedgerKey).fingerprint() !=
+         keyring().fingerprint();
+}
+
 void GatewayEnd::check_reload() const {
-  if (Keyring::load(node_.directories().config / identity::files::kLedgerKey).fingerprint() !=
-      keyring().fingerprint())
+  if (has_new_secret())
     throw Error("its ledger.key is not the one that it started with, and a restart would take that up");
   editions_.check(node_.config());
 }

@@ -29,6 +29,7 @@ class GatewayEnd {
 
   [[nodiscard]] Claimant& claimant() const { return *claimant_; }
   [[nodiscard]] const Keyring& keyring() const { return claimant_->keyring(); }
+  [[nodiscard]] bool has_new_secret() const;
   [[nodiscard]] bool has_unstored_outcomes() const;
   [[nodiscard]] bool doubts_secret() const { return editions_.is_in_doubt(); }
   [[nodiscard]] bool available() const {

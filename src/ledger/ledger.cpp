@@ -35,4 +35,8 @@ bool Ledger::available() const {
   return gateway_->available();
 }
 
+bool Ledger::has_new_secret() const {
+  return gateway_->has_new_secret();
+}
+
 }  // namespace seawall::ledger

@@ -47,6 +47,8 @@ class Ledger {
   [[nodiscard]] bool has_unstored_outcomes() const;
   /// Whether enough origins are voting for claims to succeed.
   [[nodiscard]] bool available() const;
+  /// Whether the profile now has another ledger.key. Throws InputError if that is damaged.
+  [[nodiscard]] bool has_new_secret() const;
 
  private:
   std::unique_ptr<GatewayEnd> gateway_;

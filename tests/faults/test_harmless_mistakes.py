@@ -51,7 +51,7 @@ def test_a_restart_onto_a_profile_that_cannot_work_is_refused():
             install(mesh, name, extra)
             assert is_refused(name, reason)
     install(mesh, "a1", "")
-    for key in ("damaged", "5e" * 32):
+    for key in ("damaged", "5e" * 31):
         Path("etc-a1/ledger.key").write_text(key)
         assert is_refused("a1", "ledger.key")
 

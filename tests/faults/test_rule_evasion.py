@@ -125,7 +125,7 @@ def test_a_blocked_credential_stays_blocked_under_a_new_ledger_key(has_account_k
     Path("profiles/.authority/ledger.key").write_text("5e" * 32)
     mesh.init()
     mesh.install("a1")
-    mesh.restart("a1")
+    mesh.must("restart a1")
     require(until(lambda: mesh.ctl("ledger force-keys").code == 0, 10), "force-keys failed")
     mesh.await_service()
     assert mesh.ask(key="theft", headers={"X-API-Key": "sk_stolen"}).label == "403 blocked"

@@ -9,3 +9,5 @@
 **Cost.** `systemctl start` succeeds with those three faults, and only status and the log show them. It still fails if no uplink takes the filter. The first version lost that, and broke a unit test.
 
 **Tests.** tests/faults/test_harmless_mistakes.py: `cannot_work`, `without_its_port`, `another_xdp_program`, `not_ready`.
+
+**A mistake on the way.** At first a restart also refused a whole new `ledger.key`, as a reload does. That broke the manual's way of replacing the secret, and a tester's case showed it.
