@@ -140,6 +140,8 @@ void SupervisorEnd::reserve_at(NodeId id) {
 }
 
 void SupervisorEnd::reserve_everywhere() {
+  // A shard counts one too many for the moment in which it finds that no permit is free.
+  allotment_.reserve(std::max(0, std::min(unread_at_tick_, counts_[Counts::kUnread])));
   for (const config::Member* member : node_.config().members()) {
     const mesh::Peer* peer = node_.mesh().find_peer(member->id);
     if (peer != nullptr && peer->reachable) reserve_at(member->id);
@@ -152,8 +154,10 @@ void SupervisorEnd::review_allotment() {
   leases_.lease().set_disputed(allotment_.is_disputed(), Clock::now());
   supervisor_.set_ceiling(std::min(allotment_.permits(), leases_.lease().ceiling(Clock::now())));
   if (was_disputed || !allotment_.is_disputed()) return;
-  spdlog::warn("this origin's gateways differ in their mesh.toml, so this one keeps to {} requests a second",
-               allotment_.permits());
+  spdlog::warn(
+      "this origin's gateways differ in their mesh.toml, or one has more than its share unread, so this one "
+      "keeps to {} requests a second",
+      allotment_.permits());
 }
 
 // By Little's law, a request holds its permit unread for `unread / granted` seconds, and then for one more.
@@ -178,6 +182,10 @@ void SupervisorEnd::tick() {
   const Instant now = Clock::now();
   leases_.tick(supervisor_, allotment_.is_whole() && !allotment_.is_disputed(), now);
   review_allotment();
+  if (const std::uint32_t unread = former_siblings_.review(node_.config(), leases_.lease().terms(),
+                                                           leases_.witness(), allotment_, now))
+    custody_.adopt(unread);
+  unread_at_tick_ = counts_[Counts::kUnread];
   const Supervisor::Orders orders = supervisor_.tick(now);
   suspects_.tick(now);
   tell_gateways(orders, now);

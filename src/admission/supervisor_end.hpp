@@ -4,6 +4,7 @@
 #pragma once
 
 #include "admission/cap/custody.hpp"
+#include "admission/cap/former_siblings.hpp"
 #include "admission/cap/lease_end.hpp"
 #include "admission/cap/reservations.hpp"
 #include "admission/fairness/suspects.hpp"
@@ -67,6 +68,8 @@ class SupervisorEnd {
   Custody custody_;
   Allotment allotment_;
   LeaseEnd leases_;
+  FormerSiblings former_siblings_{node_.self().id};
+  int unread_at_tick_ = 0;
   Suspects suspects_;
   std::vector<bool> is_busy_;  // by shard
   Average unread_{.span_s = 5};

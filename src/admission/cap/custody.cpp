@@ -63,6 +63,11 @@ std::vector<SharedPermit> Custody::inherit(size_t count) {
   return take(counts_.number_of("(previous run)"), count);
 }
 
+void Custody::adopt(size_t count) {
+  for (const SharedPermit& permit : inherit(count))
+    handlers_.on_orphaned(permit, [](const Endpoint&) { return true; });
+}
+
 std::vector<SharedPermit> Custody::take(size_t service, size_t count) {
   const Request request{.service = service, .exempt = true};
   unread_file_.set(held_ += count);

@@ -37,6 +37,9 @@ class Custody {
   void ask(std::function<void(SharedPermit)> decide);
   /// Permits for requests that an earlier run left unread, even if none is free.
   std::vector<SharedPermit> inherit(size_t count);
+  /// The same for a gateway that has left the origin. They are held until every server has shown that it
+  /// reads.
+  void adopt(size_t count);
   /// Leaves the requests that are unread now to the next run, as a crash would.
   void bequeath() { lifetime_ = {}; }
 

@@ -74,7 +74,12 @@ void Allotment::reconfigure(const config::MeshConfig& config) {
   // A larger reservation counts only where it has been recorded.
   if (origin.name != reservation_.origin() || part > reservation_.part()) heard_.clear();
   reservation_.set_origin(origin.name);
-  reservation_.set_part(part);
+  reserve(unread_);
+}
+
+void Allotment::reserve(std::uint32_t unread) {
+  unread_ = unread;
+  reservation_.set_part(static_cast<double>(std::clamp(unread, home_, cap_)) / cap_);
 }
 
 void Allotment::handle(NodeId from, const Attestation& attestation, Instant now) {

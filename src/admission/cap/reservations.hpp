@@ -52,8 +52,11 @@ class Allotment {
   Allotment(NodeId self, const config::MeshConfig& config) : self_(self) { reconfigure(config); }
   void reconfigure(const config::MeshConfig& config);
 
+  /// Reserves its home or, if they are more, the permits that unread requests hold.
+  void reserve(std::uint32_t unread);
+
   void handle(NodeId from, const Attestation& attestation, Instant now);
-  /// Call it after either of those, and every tick.
+  /// Call it after any of those, and every tick.
   void review(Instant now);
 
   [[nodiscard]] const Reservation& reservation() const { return reservation_; }
@@ -72,6 +75,7 @@ class Allotment {
   Reservation reservation_;
   std::uint32_t cap_ = 0;
   std::uint32_t home_ = 0;
+  std::uint32_t unread_ = 0;
   bool has_siblings_ = false;
   std::map<NodeId, Heard> heard_;
   Instant attested_until_;

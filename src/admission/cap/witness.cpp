@@ -24,13 +24,17 @@ Testimony Witness::handle(NodeId from, std::uint64_t run, const Renewal& renewal
 }
 
 std::uint32_t Witness::grant(NodeId silent, std::uint64_t terms, Instant now) {
-  const auto found = entries_.find(silent);
-  if (found == entries_.end()) return 0;
-  Entry& entry = found->second;
-  if (entry.renewal.terms() != terms || entry.renewal.bequest() == 0 || now - entry.heard < kLeaseCools)
-    return 0;
+  if (bequest_of(silent, terms) == 0) return 0;
+  Entry& entry = entries_.at(silent);
+  if (now - entry.heard < kLeaseCools) return 0;
   entry.granted = now;
   return entry.renewal.bequest();
+}
+
+std::uint32_t Witness::bequest_of(NodeId gateway, std::uint64_t terms) const {
+  const auto found = entries_.find(gateway);
+  return found != entries_.end() && found->second.renewal.terms() == terms ? found->second.renewal.bequest()
+                                                                           : 0;
 }
 
 void Witness::reconfigure(const config::MeshConfig& config) {

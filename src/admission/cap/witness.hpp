@@ -25,6 +25,9 @@ class Witness {
   void bequeath(Succession& succession) const;
   void succeed(const Succession& succession);
 
+  /// What that gateway last left to each sibling on these terms.
+  [[nodiscard]] std::uint32_t bequest_of(NodeId gateway, std::uint64_t terms) const;
+
  private:
   struct Entry {
     std::uint64_t run = 0;
