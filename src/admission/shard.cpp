@@ -161,9 +161,11 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
   counters_.shed += relief.refuse ? 1 : 0;
   Decision decision{.weight = weight};
   if (weight == kFlooder && allowance_.is_mesh_busy) {
-    decision = refuse(request, weight, Kind::slow_down);
+    decision = refuse(request, weight, Kind::slow_down, is_cap_full(request, weight));
   } else if (relief.refuse) {
-    decision = refuse(request, weight, relief.close ? Kind::busy : Kind::over_cap);
+    // A flood of one service is kept out of the demand, so it fills the gateway without filling the cap.
+    decision = refuse(request, weight, relief.close ? Kind::busy : Kind::over_cap,
+                      request.is_in_flood || is_cap_full(request, weight));
   } else if (const auto reason = obstacle(request, false)) {
     decision = bar(request, weight, *reason);
   } else if (terms(request.service).max_rps > 0 &&
@@ -207,7 +209,7 @@ void Shard::request(Request request, Decision screened, OnDecision on_decision, 
   }
   // While nobody gets a permit its service's limit is not reached, and a whole flood would join the queue.
   if (request.is_in_flood && counts_.waiting_below(weight + 1) >= reserve_for(counts_.permits(now)))
-    return on_decision(turn_away(request, weight, past_rate(request, weight)));
+    return on_decision(turn_away(request, weight, past_rate(request, weight), true));
   ++counters_.waited;
   if (screened.deadline <= now && !is_excess(request, weight)) {
     overdue_.push({request, 0, now + kLongWait, now, std::move(on_decision)});
@@ -216,6 +218,12 @@ void Shard::request(Request request, Decision screened, OnDecision on_decision, 
   } else {
     queue_.push({request, weight, screened.deadline, now, std::move(on_decision)});
   }
+}
+
+void Shard::withdraw(Request request, const Decision& screened) {
+  request.is_in_flood = screened.is_in_flood;
+  request.standing = screened.standing;
+  if (screened.weight < kFlooder) count_demand(request, screened.weight, -1);
 }
 
 int Shard::spared_by(Weight weight) const {
@@ -376,7 +384,7 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
 void Shard::hold_back(Queue::Waiter waiter, Instant now) {
   const Request& request = waiter.request;
   if (waiter.deadline - now > kDetourTime && find_detour(request, waiter.weight, 0))
-    return waiter.on_decision(turn_away(request, waiter.weight, Kind::busy));
+    return waiter.on_decision(turn_away(request, waiter.weight, Kind::busy, true));
   if (waiter.deadline <= waiter.since && !is_excess(request, waiter.weight))
     waiter.deadline = now + kLongWait;
   Line line(request.service, std::nullopt);
@@ -417,13 +425,14 @@ bool Shard::count_served(const Request& request, Weight weight) {
   return moves;
 }
 
-Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
+Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal, bool is_barred) {
   const auto gateway =
       refusal == Kind::over_cap ? std::nullopt : find_detour(request, weight, random_.uniform());
   if (!gateway) {
     ++counters_.refused;
-    Decision decision = refuse(request, weight, refusal);
+    Decision decision = refuse(request, weight, refusal, !is_barred && is_cap_full(request, weight));
     decision.move_client = refusal != Kind::over_cap;  // it may fare better at another gateway
+    if (decision.move_client) weigher_.count_moved(request);
     return decision;
   }
   if (!request.is_in_flood) --summary_.asked.by_weight[demand_weight(request, weight)];
@@ -433,14 +442,18 @@ Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal) {
 }
 
 Decision Shard::bar(const Request& request, Weight weight, Kind refusal) {
-  const Decision decision = turn_away(request, weight, refusal);
+  const Decision decision = turn_away(request, weight, refusal, true);
   if (decision.is_refusal() && allowance_.services.size() > 1 && weight < kFlooder)
     count_demand(request, weight, -1);
   return decision;
 }
 
-Decision Shard::refuse(const Request& request, Weight weight, Kind refusal) {
-  weigher_.count(request, weight, {.refused = 1, .excused = weight < kHeavy ? 1.0F : 0.0F});
+bool Shard::is_cap_full(const Request& request, Weight weight) const {
+  return counts_.limit.permits > 0 && (allowance_.is_mesh_busy || is_crowded(request.service, weight));
+}
+
+Decision Shard::refuse(const Request& request, Weight weight, Kind refusal, bool may_count) {
+  weigher_.count(request, weight, {.refused = 1, .excused = may_count && weight >= kHeavy ? 0.0F : 1.0F});
   return {refusal, weight};
 }
 

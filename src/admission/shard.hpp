@@ -40,6 +40,8 @@ class Shard {
   bool count_blocked(Request request, Instant now, const TraitTexts& texts);
   /// Calls back once, now or from serve_one(). After `go`, settle the permit, and call finish().
   void request(Request request, Decision screened, OnDecision on_decision, Instant now);
+  /// In place of request(), for one that turns out to need no permit, such as a replay.
+  void withdraw(Request request, const Decision& screened);
   /// Takes one whether or not it is free. Follow it with mark_read().
   void take_permit(const Request& request);
   /// One of these two settles a permit.
@@ -132,10 +134,13 @@ class Shard {
   /// Adds to its histories. True if its client should move.
   bool count_served(const Request& request, Weight weight);
   /// A detour if there is one, unless the reason is `over_cap`. Otherwise that refusal.
-  Decision turn_away(const Request& request, Weight weight, Decision::Kind refusal);
+  Decision turn_away(const Request& request, Weight weight, Decision::Kind refusal, bool is_barred = false);
   /// The same, for one that a limit of its own service, route or source keeps from having a permit.
   Decision bar(const Request& request, Weight weight, Decision::Kind refusal);
-  Decision refuse(const Request& request, Weight weight, Decision::Kind refusal);
+  /// Whether the mesh has permits, and more is asked than they allow.
+  [[nodiscard]] bool is_cap_full(const Request& request, Weight weight) const;
+  /// Only a heavy request's refusal can count against its source.
+  Decision refuse(const Request& request, Weight weight, Decision::Kind refusal, bool may_count);
 
   ShardIndex index_;
   Counts& counts_;

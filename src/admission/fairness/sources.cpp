@@ -50,6 +50,12 @@ double waste_of(const SourceEntry& entry) {
   return (entry.recent.refused - entry.recent.excused + entry.resets + entry.blocked) / kRecentS;
 }
 
+/// A connection tells only that some refusal was ignored. It counts if the source's recent ones do.
+float unexcused(float ignored, const SourceEntry& entry) {
+  const float counted = entry.recent.refused - entry.recent.excused;
+  return counted > entry.recent.excused ? std::min(ignored, std::round(counted)) : 0;
+}
+
 /// Its requests a second that were of use to it.
 double use_of(const SourceEntry& entry) {
   return std::max(entry.recent.served - (entry.lately.is_mostly_rejected() ? entry.recent.rejected : 0),
@@ -99,7 +105,7 @@ std::string_view name_of(Standing standing) {
 
 void SourceEntry::fade(float age_s, float fast, float /*past*/) {
   const float slow = std::exp(-age_s / static_cast<float>(kHistoryS));
-  for (float* count : {&handshakes, &resets, &blocked, &eager, &ignored_recently}) *count *= fast;
+  for (float* count : {&handshakes, &resets, &barred, &blocked, &eager, &ignored_recently}) *count *= fast;
   for (float* count : {&opened, &let_in, &repeats, &refused, &ignored}) *count *= slow;
   lately.fade(slow);
   floods &= ignored >= kManyIgnored;
@@ -184,7 +190,7 @@ bool Sources::is_banned(SourceId id, Instant now) const {
 void Sources::add(SourceEntry& entry, const Activity& requests) {
   if (entry.first_seen == Instant() && entry.history == 0) entry.first_seen = entry.updated;
   // The mesh may have room while the service that it floods has none.
-  const bool gives_way = entry.recent.refused - entry.recent.excused > kFree;
+  const bool gives_way = entry.recent.refused - entry.recent.excused + entry.barred > kFree;
   entry.add(requests, header_->is_full || entry.floods || gives_way || entry.is_limited() ? 0 : 1);
   entry.lately += requests;
   if (requests.spared > 0) entry.shared_until = entry.updated + kNeighboursGap;
@@ -219,10 +225,12 @@ std::optional<std::uint32_t> Sources::limit_for(SourceId id, std::uint32_t pool,
 Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now) {
   SourceEntry& entry = place(id.value, now);
   add(entry, usage.requests);
-  entry.handshakes += usage.handshakes;
-  entry.opened += usage.handshakes;
-  entry.let_in += usage.handshakes - usage.resets;
+  const float unforced = usage.handshakes - usage.moved;
+  entry.handshakes = std::max(entry.handshakes + unforced, 0.0F);
+  entry.opened = std::max(entry.opened + unforced, 0.0F);
+  entry.let_in = std::max(entry.let_in + unforced - usage.resets, 0.0F);
   entry.resets += usage.resets;
+  entry.barred += usage.barred;
   entry.blocked += usage.blocked;
   watch_pressure(entry);
   entry.concurrency =
@@ -233,14 +241,15 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
   const float eagerness =
       entry.eagerness + (usage.eager - kIgnoredShare * usage.repeats) / (1 - kIgnoredShare);
   entry.eagerness = is_small ? std::clamp(eagerness, 0.0F, 4 * kManyIgnored) : 0;
-  if (usage.requests.refused + usage.ignored == 0) return Finding::none;
+  const float ignored = unexcused(usage.ignored, entry);
+  if (usage.requests.refused + ignored == 0) return Finding::none;
 
   // Only the last few dozen refusals count, so that a source that mends its ways is soon believed. They are
   // thinned before the new ones are added, of which the next summary may yet call some ignored.
   const float kept = std::min(1.0F, 4 * kManyIgnored / std::max(entry.ignored, 1.0F));
   entry.refused = entry.refused * kept + usage.requests.refused;
-  entry.ignored = entry.ignored * kept + usage.ignored;
-  entry.ignored_recently += usage.ignored;
+  entry.ignored = entry.ignored * kept + ignored;
+  entry.ignored_recently += ignored;
   const bool ignores = entry.ignored >= kManyIgnored &&
                        entry.ignored > kIgnoredShare * (entry.refused - usage.requests.refused);
   const bool relentless = entry.ignored_recently > kBanRate * kRecentS * entry.concurrency;
@@ -253,7 +262,7 @@ Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t 
       return Finding::ban;
     }
   }
-  if (usage.ignored == 0 || to_seconds(now - entry.told) < SourceEntry::kHistoryS / 4) return Finding::none;
+  if (ignored == 0 || to_seconds(now - entry.told) < SourceEntry::kHistoryS / 4) return Finding::none;
   entry.told = now;
   return Finding::flooder;
 }

@@ -25,6 +25,8 @@ struct Usage {
   Activity requests;
   float handshakes = 0;
   float resets = 0;   ///< Those of them that were refused.
+  float barred = 0;   ///< Heavy requests whose refusals were excused.
+  float moved = 0;    ///< Connections that the gateway closed with a refusal.
   float blocked = 0;  ///< Requests that a rule dropped. They are not in `requests`.
   float repeats = 0;  ///< Requests on connections that had been used before.
   float eager = 0;    ///< Those of them that came the moment that the last had its answer.
@@ -64,6 +66,7 @@ struct SourceEntry : HistoryEntry {
   // These fade over kRecentS:
   float handshakes = 0;
   float resets = 0;
+  float barred = 0;
   float blocked = 0;
   float eager = 0;
   float ignored_recently = 0;

@@ -76,8 +76,14 @@ Weight Weigher::weigh(Request& request, const Allowance& allowance, Random& rand
 
 void Weigher::count(const Request& request, Weight weight, const Activity& activity) {
   if (!request.is_weighed()) return;
-  usage_of(request.source).requests += activity;
+  Usage& usage = usage_of(request.source);
+  usage.requests += activity;
+  if (weight >= kHeavy) usage.barred += activity.excused;
   if (weight < kChurner || activity.refused > 0) count_traits(all_traits_of(request), activity);
+}
+
+void Weigher::count_moved(const Request& request) {
+  if (request.is_weighed()) ++usage_of(request.source).moved;
 }
 
 void Weigher::count_blocked(Request& request, Instant now) {

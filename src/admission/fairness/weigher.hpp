@@ -31,6 +31,9 @@ class Weigher {
   /// Moves its counts there.
   void summarize(Summary& summary);
 
+  /// Its refusal closes its connection, so the source's next handshake is not its own doing.
+  void count_moved(const Request& request);
+
  private:
   Usage& usage_of(SourceId source);
   void count_traits(const Traits& traits, const Activity& activity);

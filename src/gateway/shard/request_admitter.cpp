@@ -265,6 +265,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   void obey(ledger::Decision decision) {
     admitter_.watched_.erase(this);
     if (claim_) return ask_permit();
+    admission_.withdraw(request_, screened_);
     if (decision.verdict == ledger::Verdict::run_elsewhere)
       return take_detour(admitter_.gateway_at(decision.origin), Refusal::key_outcome_lost, false);
     if (decision.verdict != ledger::Verdict::replay) return refuse(refusal_for(decision.verdict));
