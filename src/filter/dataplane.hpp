@@ -38,6 +38,7 @@ struct CleanPacket {
   /// `handshake`: it bears a valid cookie, Cookie(acknowledgement - 1), whether or not its flow is known.
   /// `established`: its flow was added, or it closely follows a handshake that this filter let through.
   /// `unknown_flow`: it was dropped, and this is one of a few copies a second. It proves nothing.
+  /// `syn_answered`: it is a copy of a SYN-ACK of a passthrough service, and `flow` is not set.
   Verdict verdict = Verdict::established;
   ByteView header;               ///< Ethernet, and VLAN tags.
   std::uint32_t interface = 0;   ///< Its index, or zero if the packet came by no neighbour's link.

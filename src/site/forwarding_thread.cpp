@@ -18,10 +18,16 @@ ForwardingThread::ForwardingThread(node::Node& node, size_t index, filter::Datap
       lane_(*loop_, node.lanes().open_lane(mesh::packet_lane(index))),
       replies_(*loop_, dataplane, routers, std::move(neighbours)),
       forwarder_(tunnels.add_forwarder(lane_.mesh(), std::bind_front(&ReplySender::send, &replies_))),
+      syn_ack_timer_(*loop_,
+                     [this](Instant now) {
+                       if (const auto next = forwarder_.repeat_syn_acks(now)) syn_ack_timer_.set(*next);
+                     }),
       queue_(dataplane.on_packet(index, *loop_, [this](const filter::CleanPacket& packet, Instant now) {
         lane_.mesh().refresh();
         replies_.note(packet, now);
         forwarder_.handle_packet(packet, now);
+        if (packet.verdict == filter::Verdict::syn_answered)
+          syn_ack_timer_.set_no_later_than(now + flows::SynAckRepeater::kFirstWait);
       })) {
   lane_.mesh().on_receive(mesh::Topic::tunnel, [this](const mesh::Peer& from, ByteView payload) {
     forwarder_.handle_frame(from, payload, Clock::now());

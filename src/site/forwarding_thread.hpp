@@ -1,5 +1,5 @@
 // One thread that carries clients' packets: from its queue of the filter into its lane of the mesh, and from
-// that lane back out. It has no timer, so it costs nothing while no packet comes.
+// that lane back out. It costs nothing while no packet comes.
 #pragma once
 
 #include <thread>
@@ -31,6 +31,7 @@ class ForwardingThread {
   mesh::UdpLane lane_;
   ReplySender replies_;
   flows::Forwarder& forwarder_;
+  Timer syn_ack_timer_;
   std::unique_ptr<ReadWatch> queue_;
   std::uint64_t frames_ = 0;
   std::jthread thread_;

@@ -177,6 +177,8 @@ struct Policy {
   Protected<uint32_t> ipv4;
   List<uint16_t, kMaxHostPorts> host_ports;
   Protected<Address> ipv6;
+  Rate shown_answer_rate;
+  uint8_t shows_answers[kMaxEndpoints];  ///< The daemon gets copies of their SYN-ACKs, to repeat them.
 
   [[nodiscard]] const Protected<uint32_t>& family_of(uint32_t /*address*/) const { return ipv4; }
   [[nodiscard]] const Protected<Address>& family_of(const Address& /*address*/) const { return ipv6; }
@@ -238,6 +240,7 @@ struct alignas(64) Scratch {
   MeterSet meters[kMeterTables][1U << kMeterSetBits];
   CountCell counts[1U << kCountCellBits];
   uint64_t strays;             ///< A meter.
+  uint64_t shown_answers;      ///< A meter.
   uint64_t uncounted_packets;  ///< They matched a count rule for which no cell was free.
 };
 

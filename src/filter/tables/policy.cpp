@@ -17,6 +17,7 @@ constexpr uint32_t kAllStrangersPerSecond = 200'000;
 /// The daemon is shown one segment of an unknown flow a second for so many of `filter.flows`.
 constexpr uint32_t kFlowsForAStray = 1000;
 constexpr uint32_t kLeastStrays = 100;
+constexpr uint32_t kShownAnswersPerSecond = 2000;
 
 template <class Entry, uint32_t kCapacity>
 void append(List<Entry, kCapacity>& list, Entry entry, std::string_view what) {
@@ -70,7 +71,8 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
       .source_rate = per_second(settings.packets_per_source_per_s),
       .host_rate = per_second(kHostPacketsPerSecond),
       .all_strangers_rate = per_second(kAllStrangersPerSecond),
-      .stray_rate = per_second(std::max<uint32_t>(settings.flows / kFlowsForAStray, kLeastStrays))};
+      .stray_rate = per_second(std::max<uint32_t>(settings.flows / kFlowsForAStray, kLeastStrays)),
+      .shown_answer_rate = per_second(kShownAnswersPerSecond)};
   for (const Prefix& prefix : mesh.prefixes) {
     if (prefix.address().is_v4()) {
       append(policy.ipv4.prefixes, masked_ipv4(prefix), "prefixes");
@@ -82,11 +84,14 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
   for (const bool is_removed : {false, true}) {
     for (size_t index = 0; index < numbering.size(); ++index) {
       const auto& [address, port] = numbering[index];
-      if ((mesh.find_service(numbering[index]) == nullptr) != is_removed) continue;
+      const config::Service* service = mesh.find_service(numbering[index]);
+      if ((service == nullptr) != is_removed) continue;
       const auto number = static_cast<uint16_t>(index + (is_removed ? kMaxEndpoints : 0));
       constexpr std::string_view kWhat = "services, counting those removed since it started";
       address.is_v4() ? append(policy.ipv4.services, {address.v4(), port, number}, kWhat)
                       : append(policy.ipv6.services, {packet::address_of(address), port, number}, kWhat);
+      if (!is_removed && service->protocol == config::Protocol::tcp)
+        policy.shows_answers[index % kMaxEndpoints] = 1;
     }
   }
   for (const uint16_t port : settings.host_ports) append(policy.host_ports, port, "host ports");

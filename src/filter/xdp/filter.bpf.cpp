@@ -11,6 +11,7 @@ SEAWALL_MAP(seawall_samples, BPF_MAP_TYPE_RINGBUF, seawall::filter::kSampleRingB
 
 int seawall_sample(xdp_md* context, uint64_t source_high, uint64_t source_low, uint64_t fate, bool is_due);
 int seawall_is_awaited(xdp_md* context, uint64_t ip_offset, uint64_t transport_offset);
+int seawall_show_answer(xdp_md* context, uint32_t queue, uint64_t link, uint64_t ip_offset, uint64_t bytes);
 }
 
 namespace seawall::filter {
@@ -118,8 +119,12 @@ int conclude(const XdpMemory& memory, const Frame& frame, Inspection<AnyAddress>
   }
 
   if (!is_answered(decision.verdict)) return decision.verdict == Verdict::host ? XDP_PASS : XDP_DROP;
-  return transmit(context, seen.frame_bytes,
-                  answer_syn(memory, frame, seen, decision.verdict, decision.gateway));
+  const uint32_t answer_bytes = answer_syn(memory, frame, seen, decision.verdict, decision.gateway);
+  const State& state = XdpMemory::state();
+  if (state.policy.shows_answers[opaque(seen.service_index) % kMaxEndpoints] != 0 &&
+      decision.verdict == Verdict::syn_answered)
+    seawall_show_answer(context, queue_of(state, seen.flow), link, seen.ip_offset, answer_bytes);
+  return transmit(context, seen.frame_bytes, answer_bytes);
 }
 
 }  // namespace
@@ -144,6 +149,26 @@ extern "C" {
 [[gnu::noinline]] int seawall_is_awaited(xdp_md* context, uint64_t ip_offset, uint64_t transport_offset) {
   using namespace seawall::filter;
   return is_awaited(context, header_offset(ip_offset), header_offset(transport_offset)) ? 1 : 0;
+}
+
+[[gnu::noinline]] int seawall_show_answer(xdp_md* context, uint32_t queue, uint64_t link, uint64_t ip_offset,
+                                          uint64_t bytes) {
+  using namespace seawall;
+  using namespace seawall::filter;
+  State& state = XdpMemory::state();
+  const auto now_ns = bpf::call<BPF_FUNC_ktime_get_ns, uint64_t>();
+  if (!charge(state.scratch.shown_answers, state.policy.shown_answer_rate, now_ns)) return 0;
+  void* ring = bpf::lookup<void>(&seawall_clean, queue);
+  if (ring == nullptr) return 0;
+  submit<104>(ring, context, bytes, [&](Record& record) {
+    __builtin_memset(static_cast<void*>(&record), 0, sizeof(record));
+    record.time_ns = now_ns;
+    record.bytes = bytes;
+    record.link = link;
+    record.verdict = Verdict::syn_answered;
+    record.ip_offset = ip_offset;
+  });
+  return 0;
 }
 
 // Inline, its loop would take Linux 6.1's verifier past its limit.

@@ -39,6 +39,7 @@ Forwarder::Forwarder(mesh::Mesh& mesh, KnownFlows& flows, Send send)
 
 void Forwarder::handle_packet(const filter::CleanPacket& packet, Instant now) {
   recent_.tick(now);
+  if (packet.verdict == filter::Verdict::syn_answered) return syn_acks_.add(packet.ip, packet.link, now);
   if (packet.verdict == filter::Verdict::too_big) {
     const auto error = packet::parse_too_big(packet.ip);
     if (!error) return;
@@ -68,6 +69,19 @@ void Forwarder::handle_packet(const filter::CleanPacket& packet, Instant now) {
   } else {
     deliver_to_rivals(owners, frame, *segment, now);
   }
+}
+
+std::optional<Instant> Forwarder::repeat_syn_acks(Instant now) {
+  return syn_acks_.repeat_due(now, [this](const packet::TcpPacket& syn_ack, ByteView ip, Link link) {
+    const auto is_published = [&](const KnownFlows::Owner& owner) {
+      return !owner.is_provisional && owner.claim.cookie == syn_ack.sequence;
+    };
+    if (std::ranges::any_of(flows_.find(thread_, syn_ack.outbound_flow(), syn_ack.sequence + 1),
+                            is_published))
+      return false;
+    send_(ip, link);
+    return true;
+  });
 }
 
 void Forwarder::note_stray(const packet::TcpPacket& segment, Link link, Instant now) {
@@ -142,6 +156,7 @@ void Forwarder::send_reply(RunId sender, const Frame& frame, const packet::TcpPa
   }
   replies_.add();
   recent_.note_reply(segment, sender, frame.link);
+  syn_acks_.forget(segment.outbound_flow());
   if ((segment.flags & packet::kRst) != 0)
     flows_.note_reset(thread_, segment.outbound_flow(), segment.sequence - 1);
   if (segment.ip.ttl == kReplyTtl) return send_(frame.ip, frame.link);

@@ -5,6 +5,7 @@
 #include "flows/arrival.hpp"
 #include "flows/site/known_flows.hpp"
 #include "flows/site/recent_flows.hpp"
+#include "flows/site/syn_ack_repeater.hpp"
 
 namespace seawall::flows {
 
@@ -32,6 +33,8 @@ class Forwarder {
   Forwarder(mesh::Mesh& mesh, KnownFlows& flows, Send send);
 
   void handle_packet(const filter::CleanPacket& packet, Instant now);
+  /// Call it SynAckRepeater::kFirstWait after a SYN-ACK was handled, and again when it says.
+  std::optional<Instant> repeat_syn_acks(Instant now);
   void handle_frame(const mesh::Peer& from, ByteView payload, Instant now);
   /// Resets the clients of a run that is gone, if they or it sent something lately.
   void reset_recent(RunId run, Instant now);
@@ -68,6 +71,7 @@ class Forwarder {
   KnownFlows& flows_;
   Send send_;
   RecentFlows recent_;
+  SynAckRepeater syn_acks_;
   Counter forwarded_;
   Counter reset_;
   Counter unowned_;
