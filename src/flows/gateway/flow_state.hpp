@@ -48,6 +48,11 @@ struct FlowState {
   const packet::Flow* flow = nullptr;
   Hook way_hook;
   Hook slice_hook;
+
+  /// Whether nothing more is expected of the client. Its owner may go on reading after a half-close.
+  [[nodiscard]] bool has_ended() const {
+    return tracker.has_ended() && (closed != Instant() || !tracker.is_half_closed());
+  }
 };
 
 /// What counts as one source where flows are shared out. On IPv6 anyone can have a /48.

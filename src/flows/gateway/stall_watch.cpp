@@ -101,7 +101,7 @@ void StallWatch::doubt(const packet::Flow& flow, FlowState& state, Instant now) 
 }
 
 void StallWatch::enqueue(const packet::Flow& flow, FlowState& state, Instant now) {
-  if (state.is_stalled || state.tracker.has_ended() || std::exchange(state.is_doubted, true)) return;
+  if (state.is_stalled || state.has_ended() || std::exchange(state.is_doubted, true)) return;
   doubts_.push_back({now + kNudgePeriod, flow, state.id});
 }
 
@@ -138,14 +138,25 @@ std::vector<packet::Flow> StallWatch::tick(Instant now, double idle_share) {
   return hopeless;
 }
 
-void StallWatch::look_at_sites() {
+// A site that was out of reach may have reset its clients, and needs a moment to learn that we are back.
+void StallWatch::note_reachable(mesh::NodeId site, Instant now) {
+  reachable_.insert(site);
+  const auto returned = returns_.find(site);
+  if (returned == returns_.end()) return;
+  returned->second = std::min(returned->second, now);
+  if (now - returned->second < kMoment) return;
+  suspects_.insert(site);
+  returns_.erase(returned);
+}
+
+void StallWatch::look_at_sites(Instant now) {
   sound_sites_.clear();
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
     if (!site.reachable || site.id != mesh::principal_of(site.id)) {
       suspect(site.id);
       continue;
     }
-    reachable_.insert(site.id);
+    note_reachable(site.id, now);
     rate_.note_site(site, router_.is_short_of_cpu(site.id));
     if (site.loss > LinkLosses::kTroubledLoss) {
       common_losses_.note_lossy_backhaul(site.id);
@@ -159,7 +170,7 @@ void StallWatch::sweep(Instant now) {
   next_sweep_ = std::max(next_sweep_ + kVisitPeriod, now + kVisitPeriod / 2);
   losses_.fade();
   common_losses_.fade();
-  look_at_sites();
+  look_at_sites(now);
   rate_.adjust(flows_.size(), std::exchange(ran_out_, false));
   const bool everyone = roll_call_ && now >= *roll_call_;
   if (everyone) roll_call_.reset();
@@ -210,7 +221,7 @@ void StallWatch::visit_doubted(Instant now, Duration elapsed) {
     FlowState* state = find(next.flow, next.id);
     if (state == nullptr) continue;
     state->is_doubted = false;
-    if (state->is_stalled || state->tracker.has_ended()) continue;
+    if (state->is_stalled || state->has_ended()) continue;
     if (router_.is_short_of_cpu(state->way.site) && state->rival == FlowState::Rival::none) {
       enqueue(next.flow, *state, now);
       continue;

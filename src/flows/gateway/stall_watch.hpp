@@ -16,6 +16,7 @@
 #include <boost/intrusive/list.hpp>
 #include <deque>
 #include <functional>
+#include <map>
 #include <set>
 
 #include "flows/gateway/flow_state.hpp"
@@ -61,7 +62,9 @@ class StallWatch {
   void note_retransmission(const packet::Flow& flow, FlowState& state, Instant now);
   /// The site has been down or cut off, so its clients may have sent into the void.
   void suspect(mesh::NodeId site) {
-    if (reachable_.erase(site) > 0) suspects_.insert(site);
+    if (reachable_.erase(site) == 0) return;
+    suspects_.insert(site);
+    returns_[site] = Instant::max();
   }
   /// Call several times in each kVisitPeriod. Returns the flows that are past saving.
   [[nodiscard]] std::vector<packet::Flow> tick(Instant now, double idle_share);
@@ -103,7 +106,8 @@ class StallWatch {
   [[nodiscard]] WayIn any_way_out(const FlowState& state) const;
   void enqueue(const packet::Flow& flow, FlowState& state, Instant now);
   void begin_visits(const packet::Flow& flow, FlowState& state, Instant since);
-  void look_at_sites();
+  void look_at_sites(Instant now);
+  void note_reachable(mesh::NodeId site, Instant now);
   void sweep(Instant now);
   void sweep_troubled_ways(bool everyone, Instant now);
   void sweep_slice(bool unrest, Instant now);
@@ -135,6 +139,7 @@ class StallWatch {
   LinkLosses common_losses_;
   std::set<mesh::NodeId> reachable_;
   std::set<mesh::NodeId> suspects_;
+  std::map<mesh::NodeId, Instant> returns_;  // of the sites that were lost
   std::vector<packet::Flow> stranded_;
   std::vector<mesh::NodeId> sound_sites_;
   Instant last_tick_;
