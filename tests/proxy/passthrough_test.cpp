@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "tests/proxy_support/rig.hpp"
@@ -138,7 +139,23 @@ TEST_F(Passthrough, AResetIsPassedOnAfterTheLastWords) {
   }
 }
 
+TEST_F(Passthrough, AResetWaitsForAnEndThatPausesBeforeItReadsWhatWasAcknowledged) {
+  for (const bool client_is_first : {true, false}) {
+    auto [first, second] = connect();
+    if (!client_is_first) std::swap(first, second);
+    const std::string sent = fill(first);
+    int unacknowledged = 0;
+    ioctl(first.fd(), TIOCOUTQ, &unacknowledged);
+    first.reset();
+    std::this_thread::sleep_for(3s);
+    EXPECT_EQ(second.read_to_end(), Io::failed);
+    EXPECT_GE(second.input.view().size(), sent.size() - unacknowledged);
+    EXPECT_TRUE(sent.starts_with(second.input.view()));
+  }
+}
+
 TEST_F(Passthrough, AResetEndsItEvenWhileTheOtherEndReadsNothing) {
+  rig.set_up(setup(false, 2));
   for (const bool client_is_first : {true, false}) {
     auto [first, second] = connect();
     if (!client_is_first) std::swap(first, second);

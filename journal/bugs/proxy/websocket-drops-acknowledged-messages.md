@@ -4,6 +4,8 @@
 
 **Cause.** `WebSocket::carry` returns as soon as either end has failed. The other end's connection is then closed or reset with bytes that the gateway has acknowledged and not yet delivered.
 
-**Fix.** It is not fixed yet.
+**Fix.** When one end fails, the other is given what that one had sent, for as long as it takes some every 75 s. Restarts and drains count that as a transfer.
+
+**Cost.** Such a WebSocket keeps its place meanwhile.
 
 **Tests.** `test_a_slow_client_gets_all_that_a_websockets_server_saw_acknowledged` and `test_a_slow_server_gets_all_that_a_websockets_client_saw_acknowledged` in `tests/faults/test_websocket_endings.py`.

@@ -25,6 +25,11 @@ void TcpConnection::abort() {
   if (!was_reset()) stack_->close(*this);
 }
 
+void TcpConnection::accept(Instant now) {
+  is_deferred_ = false;
+  if (!was_reset()) stack_->receive_deferred(fast_.flow(), now);
+}
+
 void TcpConnection::acknowledge_now(Instant now) {
   if (!was_reset()) stack_->acknowledge(*this, now);
 }

@@ -44,6 +44,11 @@ class TcpConnection {
   /// Resets it now, and drops what is unread. A user that has the socket resets that too.
   void abort();
 
+  /// Until accept(), the client's segments are set aside, so neither a byte nor a FIN is acknowledged. Call
+  /// it before the first of them, and write nothing meanwhile.
+  void defer_accept() { is_deferred_ = true; }
+  void accept(Instant now);
+
   // The rest is for while the user has no socket.
 
   /// Sends all of `bytes`, if that fits an initial window. Otherwise it hands over, or else sends what fits.
@@ -78,6 +83,7 @@ class TcpConnection {
   Bytes unread_;
   Instant last_heard_;                   // by the kernel
   [[no_unique_address]] FastPath fast_;  // while the kernel has it, as it was at the hand-over
+  bool is_deferred_ = false;
   bool wants_socket_ = false;
   bool awaits_room_ = false;
   bool resets_on_close_ = false;

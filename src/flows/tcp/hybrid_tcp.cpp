@@ -67,6 +67,8 @@ void HybridTcp::receive(const packet::TcpPacket& segment, ByteView ip, Instant n
   TcpConnection& connection = **found;
   if (!connection.is_in_kernel()) {
     if (!packet::checksums_hold(ip)) return;
+    if (connection.is_deferred_ && (segment.flags & packet::kRst) == 0)
+      return defer(segment.inbound_flow(), ip);
     if (connection.fast_.needs_kernel(segment)) {
       connection.fast_.note_acknowledgement(segment, now);
       hand_over(connection, now);
@@ -75,6 +77,19 @@ void HybridTcp::receive(const packet::TcpPacket& segment, ByteView ip, Instant n
   }
   note_heard(connection, now);
   kernel_.write(ip);
+}
+
+void HybridTcp::defer(const packet::Flow& flow, ByteView ip) {
+  Deferred& deferred = deferred_[flow];
+  if (deferred.bytes >= filter::kServerWindow) return;  // the client will send it again
+  deferred.bytes += ip.size();
+  deferred.packets.emplace_back(ip.begin(), ip.end());
+}
+
+void HybridTcp::receive_deferred(const packet::Flow& flow, Instant now) {
+  const auto deferred = deferred_.extract(flow);
+  if (deferred.empty()) return;
+  for (const Bytes& ip : deferred.mapped().packets) receive(packet::parse_tcp(ip).value(), ip, now);
 }
 
 void HybridTcp::receive_after_close(const packet::TcpPacket& segment, ByteView ip, Instant now) {
@@ -185,6 +200,7 @@ void HybridTcp::leave_to_kernel(FastPath& fast, Instant now) {
 
 void HybridTcp::detach(TcpConnection& connection) {
   connections_.erase(connection.fast_.flow());
+  if (connection.is_deferred_) deferred_.erase(connection.fast_.flow());
   connection.hook_.unlink();
   connection.stack_ = nullptr;
   if (connection.is_in_kernel()) --sockets_;
@@ -193,10 +209,10 @@ void HybridTcp::detach(TcpConnection& connection) {
 UniqueFd HybridTcp::make_socket(FastPath& fast, Instant now) {
   fast.acknowledge(now, output_at(now));
   const TcpState state = fast.state(now);
-  UniqueFd socket =
-      state.timestamp && fast.client_timestamp() && fast.round_trip() > Duration()
-          ? kernel_.restore(state, fast.unacknowledged(), fast.round_trip(), *fast.client_timestamp())
-          : kernel_.restore(state, fast.unacknowledged());
+  UniqueFd socket = state.timestamp && fast.client_timestamp() && fast.round_trip() > Duration()
+                        ? kernel_.restore(state, fast.unacknowledged(), fast.has_finished(),
+                                          fast.round_trip(), *fast.client_timestamp())
+                        : kernel_.restore(state, fast.unacknowledged(), fast.has_finished());
   if (socket && fast.client_has_finished()) kernel_.repeat_clients_fin(state);
   return socket;
 }

@@ -69,6 +69,13 @@ class HybridTcp {
     bool operator()(const auto& one, const auto& other) const { return of(one) == of(other); }
   };
 
+  struct Deferred {
+    std::vector<Bytes> packets;
+    size_t bytes = 0;
+  };
+
+  void defer(const packet::Flow& flow, ByteView ip);
+  void receive_deferred(const packet::Flow& flow, Instant now);
   void receive_after_close(const packet::TcpPacket& segment, ByteView ip, Instant now);
   void receive_on_fast_path(TcpConnection& connection, const packet::TcpPacket& segment, Instant now);
   size_t send(TcpConnection& connection, ByteView bytes, Instant now);
@@ -89,6 +96,7 @@ class HybridTcp {
   Output output_;
   absl::flat_hash_set<TcpConnection*, ByFlow, ByFlow> connections_;
   absl::flat_hash_map<packet::Flow, FastPath> closing_;  // those that their users have closed
+  absl::flat_hash_map<packet::Flow, Deferred> deferred_;
   List unsettled_;  // on the fast path: they owe or await an acknowledgement, or want a socket
   List in_kernel_;  // by when they were last heard
   size_t sockets_ = 0;

@@ -63,7 +63,7 @@ packet::TcpPacket next_from_client(const TcpState& state, std::uint8_t flags) {
           .sequence = state.received,
           .acknowledgement = state.acknowledged,
           .flags = flags,
-          .window = static_cast<std::uint16_t>(state.client_window >> state.client_scale)};
+          .window = static_cast<std::uint16_t>(std::min(state.client_window >> state.client_scale, 0xffffU))};
 }
 
 bool holds_no_bytes(int socket) {
@@ -148,11 +148,14 @@ void KernelTcp::serve(const packet::Address& address) {
   if (request.send(control_, [](const nlmsghdr&) {})) addresses_.insert(address);
 }
 
-UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged) {
-  return restore_sent(state, {unacknowledged});
+UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged, bool has_finished) {
+  return restore_sent(state, {unacknowledged}, has_finished);
 }
 
-UniqueFd KernelTcp::restore_sent(const TcpState& state, std::initializer_list<ByteView> writes) {
+// In repair mode a FIN counts as sent. Later a window could hold it back, and Linux would drop every segment
+// that acknowledges it.
+UniqueFd KernelTcp::restore_sent(const TcpState& state, std::initializer_list<ByteView> writes,
+                                 bool has_finished) {
   const packet::Flow& flow = state.flow;
   UniqueFd socket = sockets_.take(family_of(flow.service));
   const int fd = socket.get();
@@ -165,19 +168,19 @@ UniqueFd KernelTcp::restore_sent(const TcpState& state, std::initializer_list<By
       set<int>(fd, TCP_REPAIR_QUEUE, TCP_SEND_QUEUE) && set(fd, TCP_QUEUE_SEQ, state.acknowledged) &&
       apply_to(::bind, fd, service_of(flow)) && apply_to(::connect, fd, client_of(flow)) &&
       restore_options(fd, state) && set(fd, TCP_NODELAY, 1) && std::ranges::all_of(writes, send) &&
-      set(fd, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+      (!has_finished || ::shutdown(fd, SHUT_WR) == 0) && set(fd, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
   return restored ? std::move(socket) : UniqueFd();
 }
 
 // No option sets the round trip. So the socket begins a byte early, and is shown that byte's acknowledgement
 // with the timestamp of one round trip ago.
-UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged, Duration round_trip,
-                            std::uint32_t client_timestamp) {
+UniqueFd KernelTcp::restore(const TcpState& state, ByteView unacknowledged, bool has_finished,
+                            Duration round_trip, std::uint32_t client_timestamp) {
   TcpState earlier = state;
   --earlier.acknowledged;
   ++earlier.client_window;
   constexpr std::array<std::uint8_t, 1> kByte{};  // in a segment of its own, since only whole ones are timed
-  UniqueFd socket = restore_sent(earlier, {kByte, unacknowledged});
+  UniqueFd socket = restore_sent(earlier, {kByte, unacknowledged}, has_finished);
   if (!socket) return {};
   const auto then = static_cast<std::uint32_t>(state.timestamp.value() - round_trip / 1ms);
   packet::TcpPacket segment = next_from_client(state, packet::kAck);

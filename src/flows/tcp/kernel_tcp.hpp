@@ -20,11 +20,11 @@ class KernelTcp {
 
   /// Makes an address local, if it is not yet. It can then have sockets, and other segments draw a reset.
   void serve(const packet::Address& address);
-  /// Makes an established socket that has sent `unacknowledged`. Empty if the kernel refuses: it is out of
-  /// descriptors or memory, or the ports are still in use.
-  UniqueFd restore(const TcpState& state, ByteView unacknowledged);
+  /// Makes a socket that has sent `unacknowledged`, and then a FIN if it `has_finished`. Empty if the kernel
+  /// refuses: it is out of descriptors or memory, or the ports are still in use.
+  UniqueFd restore(const TcpState& state, ByteView unacknowledged, bool has_finished = false);
   /// The same for a connection with timestamps, whose socket then knows its round trip.
-  UniqueFd restore(const TcpState& state, ByteView unacknowledged, Duration round_trip,
+  UniqueFd restore(const TcpState& state, ByteView unacknowledged, bool has_finished, Duration round_trip,
                    std::uint32_t client_timestamp);
   /// Shows a restored socket the FIN that follows `state`.
   void repeat_clients_fin(const TcpState& state) const;
@@ -42,7 +42,7 @@ class KernelTcp {
   [[nodiscard]] int fd() const { return device_.get(); }
 
  private:
-  UniqueFd restore_sent(const TcpState& state, std::initializer_list<ByteView> writes);
+  UniqueFd restore_sent(const TcpState& state, std::initializer_list<ByteView> writes, bool has_finished);
 
   NetworkNamespace network_;
   UniqueFd device_;

@@ -86,6 +86,11 @@ void ClientTransport::narrow() {
   if (kernel_) kernel_->narrow();
 }
 
+void ClientTransport::urge_next_write() {
+  connection_->hand_over(Clock::now());
+  if (kernel_) kernel_->urge_next_write();
+}
+
 void ClientTransport::expect_input() {
   if (kernel_) kernel_->expect_input();
 }

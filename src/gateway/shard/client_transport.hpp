@@ -21,6 +21,10 @@ class ClientTransport final : public proxy::Transport, flows::TcpConnection::Use
   void abort() override;
   void acknowledge_now() override;
   void narrow() override;
+  void defer_accept() override { connection_->defer_accept(); }
+  void accept() override { connection_->accept(Clock::now()); }
+  [[nodiscard]] bool read_urgent_byte() const override { return kernel_ && kernel_->read_urgent_byte(); }
+  void urge_next_write() override;
   [[nodiscard]] bool was_reset() const override;
   [[nodiscard]] bool is_closing() const override;
   [[nodiscard]] size_t unacknowledged_bytes() const override;

@@ -123,7 +123,7 @@ bool Connection::owes_bytes() {
 Work Connection::work(Instant begun_before) {
   using enum Work::Kind;
   if (exchange_ != nullptr) return exchange_->work(begun_before);
-  if (reply_ != nullptr) return {reply_->is_blocked() ? backlog : none};  // an inherited WebSocket
+  if (reply_ != nullptr) return reply_->websocket->work();  // an inherited one
   if (const Work work = http2_ ? http2_->work(begun_before) : Work(); work || !is_idle()) return work;
   return {!owes_bytes() ? none : is_ending_ ? transfer : backlog};
 }

@@ -22,7 +22,7 @@ Poller::Poller(std::function<Instant()> clock)
       clock_(std::move(clock)) {}
 
 bool Poller::control(int operation, int fd, bool writing) {
-  epoll_event event{.events = EPOLLIN | EPOLLRDHUP | EPOLLET | (writing ? EPOLLOUT : 0U),
+  epoll_event event{.events = EPOLLIN | EPOLLPRI | EPOLLRDHUP | EPOLLET | (writing ? EPOLLOUT : 0U),
                     .data = {.u64 = std::uint64_t{entries_[fd].use} << 32 | fd}};
   return epoll_ctl(epoll_.get(), operation, fd, &event) == 0;
 }

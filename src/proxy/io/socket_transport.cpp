@@ -30,6 +30,7 @@ SocketTransport::SocketTransport(Poller& poller, UniqueFd socket)
     : Transport(poller), socket_(std::move(socket)) {
   const int on = 1;
   setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  setsockopt(socket_.get(), SOL_SOCKET, SO_OOBINLINE, &on, sizeof on);
   failed_ = !poller_.add(socket_.get(), *this);
 }
 
@@ -40,6 +41,7 @@ SocketTransport::~SocketTransport() {
 void SocketTransport::on_ready(std::uint32_t events) {
   if ((events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0) closing_ = readable_ = true;
   if ((events & EPOLLIN) != 0) readable_ = true;
+  if ((events & EPOLLPRI) != 0) peer_urges_ = true;
   if ((events & (EPOLLOUT | EPOLLHUP | EPOLLERR)) != 0) writable_ = true;
   wake();
 }
@@ -53,10 +55,11 @@ Io SocketTransport::read(std::span<char> into, size_t& count) {
   count = 0;
   if (failed_) return Io::failed;
   if (!readable_) return Io::blocked;
+  read_urgent_byte_ = peer_urges_ && sockatmark(socket_.get()) == 1;
   const ssize_t result = recv(socket_.get(), into.data(), into.size(), 0);
   if (result > 0) {
     count = result;
-    readable_ = count == into.size() || closing_;  // a short read emptied the socket
+    readable_ = count == into.size() || closing_ || peer_urges_;  // a short read emptied the socket
     return Io::done;
   }
   was_ended_by_peer_ |= result == 0 ? !reset_seen_ : errno == ECONNRESET || errno == EPIPE;
@@ -68,8 +71,10 @@ Io SocketTransport::read(std::span<char> into, size_t& count) {
 
 Io SocketTransport::write(std::string_view bytes, size_t& count) {
   count = 0;
-  const ssize_t result = send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  const ssize_t result =
+      send(socket_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL | (urges_ ? MSG_OOB : 0));
   if (result >= 0) {
+    urges_ = false;
     count = result;
     return Io::done;
   }

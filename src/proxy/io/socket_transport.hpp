@@ -20,6 +20,8 @@ class SocketTransport final : public Transport {
   void abort() override;
   void acknowledge_now() override;
   void narrow() override;
+  [[nodiscard]] bool read_urgent_byte() const override { return read_urgent_byte_; }
+  void urge_next_write() override { urges_ = true; }
   void expect_input() override { readable_ = true; }
   [[nodiscard]] bool was_reset() const override;
   [[nodiscard]] bool is_closing() const override;
@@ -35,7 +37,10 @@ class SocketTransport final : public Transport {
   UniqueFd socket_;
   bool readable_ = false;
   bool writable_ = false;
-  bool closing_ = false;  // a FIN or an error may be waiting behind the data
+  bool closing_ = false;     // a FIN or an error may be waiting behind the data
+  bool peer_urges_ = false;  // so a read may stop short, at an urgent byte
+  bool read_urgent_byte_ = false;
+  bool urges_ = false;
   bool resets_on_close_ = false;
   bool reset_seen_ = false;
   bool was_ended_by_peer_ = false;

@@ -85,6 +85,10 @@ class Stream {
   bool must_give_way(Duration worked = {}) { return transport_->must_give_way(worked); }
   void reset_on_close(bool reset) { transport_->reset_on_close(reset); }
   void acknowledge_now() { transport_->acknowledge_now(); }
+  void defer_accept() { transport_->defer_accept(); }
+  void accept() { transport_->accept(); }
+  [[nodiscard]] bool read_urgent_byte() const { return transport_->read_urgent_byte(); }
+  void urge_next_write() { transport_->urge_next_write(); }
   void narrow() { transport_->narrow(); }
   [[nodiscard]] bool was_reset() const { return transport_->was_reset(); }
   [[nodiscard]] bool was_ended_by_peer() const { return transport_->was_ended_by_peer(); }

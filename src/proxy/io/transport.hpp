@@ -59,6 +59,13 @@ class Transport : protected Poller::Listener {
   virtual void abort() = 0;
   /// For a peer that holds its next small write back until its last is acknowledged.
   virtual void acknowledge_now() {}
+  /// From the first of these to the second, nothing that a new client sends is acknowledged, or can be read.
+  virtual void defer_accept() {}
+  virtual void accept() {}
+  /// Whether the last read began with TCP's urgent byte, which is read in line.
+  [[nodiscard]] virtual bool read_urgent_byte() const { return false; }
+  /// Makes the last byte of the next write an urgent one.
+  virtual void urge_next_write() {}
   /// Keeps its buffers small from now on.
   virtual void narrow() {}
 

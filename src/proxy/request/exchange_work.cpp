@@ -1,6 +1,7 @@
 // What a restart or a drain would cut of an exchange.
 #include "ledger/request.hpp"
 #include "proxy/request/exchange.hpp"
+#include "proxy/request/websocket.hpp"
 
 namespace seawall::proxy {
 
@@ -18,7 +19,7 @@ bool Exchange::holds_claim() const {
 Work Exchange::work(Instant begun_before) {
   using enum Work::Kind;
   if (request_.began() >= begun_before) return {};
-  if (reply_.websocket != nullptr) return {reply_.is_blocked() ? backlog : none};
+  if (reply_.websocket != nullptr) return reply_.websocket->work();
   if (holds_claim()) return {reply_.is_blocked() || !request_.is_whole() ? claimed_transfer : outcome, key_};
   if (asked_ != Instant() && phase() == Phase::waiting && !is_safe_method(request_.head().method))
     return {outcome};

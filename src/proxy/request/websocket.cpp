@@ -4,7 +4,6 @@
 
 #include "proxy/parked.pb.h"
 #include "proxy/request/arrival.hpp"
-#include "proxy/tcp/pump.hpp"
 
 namespace seawall::proxy {
 
@@ -39,11 +38,16 @@ bool WebSocket::is_between_messages() const {
   return awaits_input_ && (!is_searched_ || masker_.is_between_messages());
 }
 
+Work WebSocket::work() const {
+  using enum Work::Kind;
+  return {is_ending_ ? transfer : reply_.is_blocked() ? backlog : none};
+}
+
 ClientConnection::Rest WebSocket::rest(const bool& is_held) {
   using Rest = ClientConnection::Rest;
   is_held_ = &is_held;
   if (application_.socket() < 0) return Rest::endless;  // on a detour
-  if (!awaits_input_) return Rest::busy;                // with its client, or with a search
+  if (!awaits_input_ || is_ending_) return Rest::busy;  // with its client, or with a search
   if (client_.is_closing() || application_.is_closing()) return Rest::endless;
   if (is_between_messages()) return Rest::at_rest;
   return Clock::now() - last_read_ < kBriefPause ? Rest::busy : Rest::endless;
@@ -67,6 +71,25 @@ bool WebSocket::park(parked::Connection& state, int& socket) {
 Task<Ending> WebSocket::carry() {
   Pump upstream(client_, application_);
   reply_.while_blocked = [&] { return upstream.run() > 0; };
+  const Ending ending = co_await pass_frames(upstream);
+  is_ending_ = true;
+  if (ending == Ending::broken) co_await deliver_rest(upstream);
+  if (ending == Ending::answer_cut) co_await client_.await_delivery(kClientPatience);
+  co_return ending;
+}
+
+Task<> WebSocket::deliver_rest(Pump& upstream) {
+  idle_.note_movement(Clock::now());
+  while (true) {
+    const Instant now = Clock::now();
+    if (upstream.run() > 0) idle_.note_movement(now);
+    idle_.look(now, client_, application_);
+    if (!upstream.owes_bytes() || now - idle_.last_moved() >= kClientPatience) co_return;
+    co_await fiber_.wait(now);  // acknowledgements raise no event
+  }
+}
+
+Task<Ending> WebSocket::pass_frames(Pump& upstream) {
   const std::vector<Field> no_trailers;
   while (true) {
     while (pace_.must_wait()) {

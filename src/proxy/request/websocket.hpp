@@ -4,6 +4,7 @@
 #include "proxy/hiding/frame_masker.hpp"
 #include "proxy/request/reply.hpp"
 #include "proxy/tcp/idle_clock.hpp"
+#include "proxy/tcp/pump.hpp"
 #include "proxy/worker/decoder_memory.hpp"
 #include "proxy/worker/seat.hpp"
 
@@ -21,6 +22,7 @@ class WebSocket {
 
   /// Until the application closes, either side breaks, both are idle for too long, or the gateway shuts down.
   Task<Ending> carry();
+  [[nodiscard]] Work work() const;
 
   /// For a hand-over, which can take it between two of the application's messages. From now on it stops there
   /// while `is_held`.
@@ -29,6 +31,8 @@ class WebSocket {
   [[nodiscard]] bool park(parked::Connection& state, int& socket);
 
  private:
+  Task<Ending> pass_frames(Pump& upstream);
+  Task<> deliver_rest(Pump& upstream);
   [[nodiscard]] bool is_between_messages() const;
   [[nodiscard]] bool is_held() const { return is_held_ != nullptr && *is_held_; }
   [[nodiscard]] Instant idle_deadline() const;
@@ -46,6 +50,7 @@ class WebSocket {
   FrameMasker masker_;
   bool is_searched_;
   bool awaits_input_ = false;
+  bool is_ending_ = false;  // one end has failed, and the other is being given what that one had sent
   const bool* is_held_ = nullptr;
   Instant last_read_;
   IdleClock idle_;

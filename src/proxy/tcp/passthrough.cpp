@@ -10,8 +10,6 @@
 namespace seawall::proxy {
 namespace {
 
-/// For what an end sent before its reset, which often says why, to reach the other.
-constexpr Duration kLastWords = 2s;
 /// A drain that is closing takes this for a gap between messages.
 constexpr Duration kLull = 5s;
 /// A client that has closed its side is taken to wait for an answer, until the link has been silent so long.
@@ -95,7 +93,9 @@ Task<> Passthrough::run(Task<Ending> service, std::vector<Seat*>& ended) {
   ended.push_back(&seat_);
 }
 
+// A reset is the only refusal, so a client can tell it from a server's failure only by what was acknowledged.
 Task<Ending> Passthrough::serve() {
+  client_.defer_accept();
   if (!context_.sockets.admit(client_, source_of(client_address_), route_))
     co_return refuse(Refusal::gateway_busy, Served::refused);
   const std::unique_ptr<Ticket> ticket = context_.admitter.new_ticket();
@@ -115,6 +115,7 @@ Task<Ending> Passthrough::serve() {
   std::optional<Pool::Lease> lease;
   co_await service->pool.take(fiber_, lease, Clock::now() + kTimeToConnect);
   if (!lease) co_return refuse(Refusal::no_application, Served::refused);
+  client_.accept();
   context_.counters.service(service_->name).add(Served::answered, Clock::now() - began_);
   ticket->report_answered(0, std::nullopt);  // which spends its permit, and keeps its place in flight
   if (service_->passthrough->proxy_protocol())
@@ -190,7 +191,6 @@ Task<Ending> Passthrough::carry(Stream& application) {
   Pump up(client_, application);
   Pump down(application, client_);
   idle_.note_movement(Clock::now());
-  std::optional<Instant> broke;
   while (!banned_) {
     if (is_held_ && rest() == Rest::at_rest) {
       co_await fiber_.wait(Fiber::kNever);
@@ -209,13 +209,11 @@ Task<Ending> Passthrough::carry(Stream& application) {
       co_return Ending::finished;
     if (now >= cut_at_) co_return Ending::broken;
 
-    const bool client_failed = has_failed(client_, up, down);
-    const bool application_failed = has_failed(application, down, up);
-    if (client_failed || application_failed) {
-      broke = broke.value_or(now);
-      const bool is_all_said = (client_failed || (down.has_caught_up() && client_.is_acknowledged())) &&
-                               (application_failed || (up.has_caught_up() && application.is_acknowledged()));
-      if (is_all_said || now - *broke >= kLastWords) co_return Ending::broken;
+    if (has_failed(client_, up, down) || has_failed(application, down, up)) {
+      // What an end sent before its reset has been acknowledged, so the other gets it first.
+      if ((!up.owes_bytes() && !down.owes_bytes()) ||
+          now >= idle_deadline(std::min(idle_timeout, kClientPatience)))
+        co_return Ending::broken;
       co_await fiber_.wait(now);  // acknowledgements raise no event
       continue;
     }

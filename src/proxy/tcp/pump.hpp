@@ -20,14 +20,17 @@ class Pump {
   /// Moves what it can without waiting, and returns how many bytes.
   size_t run();
   [[nodiscard]] State state() const { return state_; }
-  /// Whether it has passed on all that has come so far.
-  [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
+  /// Whether the receiver has yet to acknowledge some of what has come, and still can.
+  [[nodiscard]] bool owes_bytes() const;
 
  private:
+  Io send(std::string_view& unsent);
+
   Stream& from_;
   Stream& to_;
   State state_ = State::open;
   bool has_caught_up_ = false;
+  bool is_urgent_ = false;  // the first byte of what it holds
 };
 
 }  // namespace seawall::proxy
