@@ -1,5 +1,7 @@
 #include "admission/cap/former_siblings.hpp"
 
+#include "admission/summary.hpp"
+
 namespace seawall::admission {
 
 std::uint32_t FormerSiblings::left_behind(const std::set<NodeId>& siblings) const {
@@ -16,7 +18,7 @@ std::uint32_t FormerSiblings::review(const config::MeshConfig& config, const Lea
   origin_ = origin.name;
   if (const std::uint32_t unread = has_moved ? 0 : left_behind(terms.siblings)) {
     owed_ += unread;
-    due_ = now + kStartDelay / 2;  // other nodes have objected by then, and the share has yet to grow
+    due_ = now + kStartDelay - kTickPeriod;  // just before the share can grow
   }
   kept_.clear();
   for (const NodeId id : terms.siblings) {
