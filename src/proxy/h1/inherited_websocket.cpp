@@ -26,11 +26,13 @@ Task<Ending> Connection::resume_websocket(const parked::Connection& state, Uniqu
   auto stream = std::make_unique<Stream>(context_.poller, std::move(socket), nullptr);
   stream->resume(saved.application());
   stream->attach(&fiber_);
-  // The address of an application that has been removed is no longer hidden, and frames that were not being
-  // searched may have stopped anywhere.
-  std::optional<Pool::Lease> lease = service->pool.adopt(address, stream);
-  if (!lease || !handshake.done() || (service->hider.is_on() && !saved.is_searched()))
+  // An application that left long ago is no longer hidden, and frames that were not being searched may have
+  // stopped anywhere.
+  const bool is_known =
+      service->hider.hides(address.address) || std::ranges::count(service->pool.applications(), address) > 0;
+  if (!handshake.done() || (service->hider.is_on() && !(is_known && saved.is_searched())))
     co_return Ending::broken;
+  std::optional<Pool::Lease> lease = service->pool.adopt(address, std::move(stream));
   Stream& application = lease->stream();
   service->hider.add_source(application.own_end().address);
 

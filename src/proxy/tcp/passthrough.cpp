@@ -136,7 +136,7 @@ Task<Ending> Passthrough::resume(const parked::Connection& state, UniqueFd socke
   stream.attach(&fiber_);
   const Endpoint address = Endpoint::parse(saved.application_address()).value();
   const std::shared_ptr<Service> service = service_;  // its pool must outlive a reload
-  const std::optional<Pool::Lease> lease = service->pool.adopt(address, application);
+  const std::optional<Pool::Lease> lease = service->pool.adopt(address, std::move(application));
   const std::unique_ptr<Ticket> ticket = context_.admitter.new_ticket();
   ticket->ask({.service = service->name,
                .client = client_address_,

@@ -54,11 +54,11 @@ Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint 
 
 Pool::Lease::Lease(Pool& pool, Member& member, Link link)
     : pool_(pool), member_(member), link_(std::move(link)) {
-  ++member_.busy;
+  ++member_.load->busy;
 }
 
 Pool::Lease::~Lease() {
-  --member_.busy;
+  --member_.load->busy;
 }
 
 // After a pass that is out of date the connection still rests, unused, so that the next one overlaps it.
@@ -89,23 +89,30 @@ Pool::Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional
       expects_continue_(declared.expect_continue() && protocol_ == Protocol::http1) {
   for (size_t i = 0; i < endpoints.size(); ++i) {
     members_[i].endpoint = endpoints[i];
+    members_[i].load = load_of(endpoints[i]);
     members_[i].keeps_connections = protocol_ == Protocol::http2;
   }
+}
+
+std::shared_ptr<Pool::Load> Pool::load_of(const Endpoint& application) {
+  std::shared_ptr<Load> load = loads_[application].lock();
+  if (!load) loads_[application] = load = std::make_shared<Load>();
+  return load;
 }
 
 void Pool::deal_turns(Instant now) {
   double best = 1;
   for (const Member& member : members_) {
     if (member.health == Health::well && now >= member.avoid_until)
-      best = std::min(best, member.failures.value());
+      best = std::min(best, member.load->failures.value());
   }
-  for (Member& member : members_) member.failures.earn_turn(best, members_.size());
+  for (Member& member : members_) member.load->failures.earn_turn(best, members_.size());
 }
 
 Pool::Member& Pool::choose(Instant now, const std::vector<const Member*>& tried) {
   const auto rank = [&](const Member& member) {
     return std::tuple(std::ranges::count(tried, &member), member.health, now < member.avoid_until,
-                      !member.failures.has_turn(), member.busy);
+                      !member.load->failures.has_turn(), member.load->busy);
   };
   Member* best = &members_[++turn_ % members_.size()];
   for (Member& member : members_) {
@@ -157,8 +164,9 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, b
     const Instant now = Clock::now();
     if (tried.empty()) deal_turns(now);
     Member& member = choose(now, tried);
-    member.failures.take_turn();
-    if (member.health == Health::barred) co_return;
+    member.load->failures.take_turn();
+    if (member.health == Health::barred || (!tried.empty() && member.health > tried.front()->health))
+      co_return;
     Link link;
     if (protocol == protocol_)
       link = protocol == Protocol::http2 ? take_resting_http2(member, now) : take_resting(member, now);
@@ -186,12 +194,32 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, b
   }
 }
 
+Pool::Lease Pool::adopt(const Endpoint& application, std::unique_ptr<Stream> stream) {
+  const auto listed = std::ranges::find(members_, application, &Member::endpoint);
+  Member& member = listed != members_.end() ? *listed : unlisted_[application];
+  member.endpoint = application;
+  member.load = load_of(application);
+  return {*this, member, {std::move(stream), Clock::now()}};
+}
+
+std::vector<Endpoint> Pool::applications() const {
+  std::vector<Endpoint> all(members_.size());
+  std::ranges::transform(members_, all.begin(), &Member::endpoint);
+  for (const auto& [application, member] : unlisted_) all.push_back(application);
+  return all;
+}
+
 void Pool::succeed(Pool& old) {
+  for (const auto& [application, load] : old.loads_) {
+    if (!load.expired()) loads_[application] = load;
+  }
+  for (Member& member : members_) member.load = load_of(member.endpoint);
   for (Member& before : old.members_) {
     for (Member& member : members_) {
       if (member.endpoint != before.endpoint || protocol_ != old.protocol_) continue;
       member.keeps_connections = before.keeps_connections;
       member.body_reuse = before.body_reuse;
+      member.avoid_until = before.avoid_until;
     }
     before.is_retired = true;
     before.resting.clear();
@@ -231,7 +259,7 @@ void Pool::close_stale(Instant now) {
 
 size_t Pool::connections() const {
   size_t count = 0;
-  for (const Member& member : members_) count += member.busy + member.resting.size();
+  for (const Member& member : members_) count += member.load->busy + member.resting.size();
   return count;
 }
 

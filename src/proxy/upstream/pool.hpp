@@ -73,7 +73,7 @@ class Pool {
     void keep_open(Lingering& lingering, Instant until) {
       link_.stream.get_deleter().put_off(lingering, until);
     }
-    void count_outcome(bool has_failed) { member_.failures.count(has_failed); }
+    void count_outcome(bool has_failed) { member_.load->failures.count(has_failed); }
 
    private:
     Pool& pool_;
@@ -84,17 +84,14 @@ class Pool {
   Pool(Poller& poller, const std::vector<Endpoint>& endpoints, std::optional<TlsContext> tls,
        size_t max_connections, const wire::Service& declared);
 
-  /// Tries the least busy healthy application first, and then the others that are not barred. Leaves `lease`
-  /// empty if all fail, or little is left until `deadline`. A WebSocket always gets HTTP/1.1.
+  /// Tries the least busy healthy application first, and sick ones only if none is healthy. Leaves
+  /// `lease` empty if all fail, or little is left until `deadline`. A WebSocket always gets HTTP/1.1.
   Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, bool for_websocket = false);
 
-  /// Counts a connection that another process opened. It leaves `stream` alone if the application is none of
-  /// its own.
-  std::optional<Lease> adopt(const Endpoint& application, std::unique_ptr<Stream>& stream) {
-    const auto member = std::ranges::find(members_, application, &Member::endpoint);
-    if (member == members_.end()) return std::nullopt;
-    return Lease(*this, *member, {std::move(stream), Clock::now()});
-  }
+  /// Counts a connection that another process opened, even to an application that it no longer lists.
+  Lease adopt(const Endpoint& application, std::unique_ptr<Stream> stream);
+  /// Those that it lists, and those of adopted connections.
+  [[nodiscard]] std::vector<Endpoint> applications() const;
 
   /// Takes over what the pool from before a reload has learnt. That one lets no more connections rest.
   void succeed(Pool& old);
@@ -122,20 +119,25 @@ class Pool {
     Instant since;
     Instant usable_until;
   };
+  /// Shared with the pools from before a reload, whose requests and links go on.
+  struct Load {
+    size_t busy = 0;
+    FailureRate failures;
+  };
   struct Member {
     Endpoint endpoint;
     Health health = Health::well;
     bool keeps_connections = false;
     bool is_retired = false;
     BodyReuse body_reuse;
-    FailureRate failures;
     Resumption resumption;
     Instant owes_close_until;
     Instant avoid_until;
-    size_t busy = 0;
+    std::shared_ptr<Load> load;
     std::deque<Resting> resting;  // the newest is last, and is taken first
   };
 
+  std::shared_ptr<Load> load_of(const Endpoint& application);
   void deal_turns(Instant now);
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   static void end_trial(Member& member, Instant now);
@@ -145,6 +147,8 @@ class Pool {
   Poller& poller_;
   std::optional<TlsContext> tls_;
   std::vector<Member> members_;
+  std::map<Endpoint, Member> unlisted_;
+  std::map<Endpoint, std::weak_ptr<Load>> loads_;  // also of those that only an earlier pool has
   size_t max_connections_;
   Protocol protocol_;
   bool expects_continue_;

@@ -145,15 +145,15 @@ std::shared_ptr<Service> Server::make_service(const wire::Service& declared, siz
     wanted.set_application(application.to_string());
     handlers_.on_trial_wanted(std::move(wanted));
   };
-  versions_.emplace_back(service, applications);
+  versions_.emplace_back(service);
   return service;
 }
 
 // An application that has been taken out goes on with the answers and streams that it has begun.
 void Server::set_up_hiding(wire::Setup setup) {
-  std::erase_if(versions_, [](const auto& version) { return version.first.expired(); });
-  for (const auto& [version, applications] : versions_) {
-    for (const Endpoint& application : applications)
+  std::erase_if(versions_, [](const auto& version) { return version.expired(); });
+  for (const auto& version : versions_) {
+    for (const Endpoint& application : version.lock()->pool.applications())
       setup.add_hidden_addresses(application.address.to_string());
   }
   hiders_.set_up(setup);

@@ -129,8 +129,8 @@ class Server {
   Context context_;
   std::map<std::string, std::shared_ptr<Service>> services_;
   std::map<Endpoint, VirtualHosts> virtual_hosts_;  // services point here, so none is erased
-  std::vector<std::pair<std::weak_ptr<Service>, std::vector<Endpoint>>> versions_;  // with their applications
-  std::deque<Seat*> unreviewed_;                                                    // since the last setup
+  std::vector<std::weak_ptr<Service>> versions_;
+  std::deque<Seat*> unreviewed_;  // since the last setup
   std::vector<Seat*> ended_;
   std::deque<Seat> seats_;
   size_t unwoken_ = 0;  // the first so many seats
