@@ -3,11 +3,8 @@ import signal
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.client import Pool, tally
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import paced, require, sh, spawn, together, until
 
 OTHER = "10.0.0.200"
@@ -19,7 +16,6 @@ require('http').createServer((request, answer) => {
 """
 
 
-@pytest.mark.open_bug("the permits of requests that timed out half sent are freed when their server leaves DNS")
 def test_the_cap_holds_when_a_frozen_server_with_large_requests_leaves_dns():
     mesh = Mesh(cap=100, own_applications=True, extra="[gateway]\napplication_timeout_s = 3\n")
     first = mesh.address["app-a"]
@@ -45,5 +41,4 @@ def test_the_cap_holds_when_a_frozen_server_with_large_requests_leaves_dns():
     paced(85, 8, pay)
     times = [int(line) for line in Path("read").read_text().split()]
     most = max(sum(start <= moment < start + 1000 for moment in times) for start in times)
-    with excused_if(most <= 160):
-        assert most <= 100
+    assert most <= 100

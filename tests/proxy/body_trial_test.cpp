@@ -47,7 +47,7 @@ class BodyTrials : public testing::Test {
   Loop loop;
   proxy::UnconfirmedRequests unconfirmed_requests{loop, setup, 0s};
   proxy::HealthChecks checks{loop, setup, unconfirmed_requests,
-                             [this](const auto& decide) {
+                             [this](auto, const auto& decide) {
                                const auto permit = permits.size() < cap ? std::make_shared<int>() : nullptr;
                                permits.emplace_back(permit);
                                decide(permit);

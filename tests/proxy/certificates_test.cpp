@@ -143,7 +143,7 @@ class Certificates : public testing::Test {
     Loop loop;
     proxy::UnconfirmedRequests unconfirmed_requests(loop, setup, 0s);
     const proxy::HealthChecks health(loop, setup, unconfirmed_requests,
-                                     [](const auto& decide) { decide(std::make_shared<int>()); });
+                                     [](auto, const auto& decide) { decide(std::make_shared<int>()); });
     EXPECT_TRUE(eventually([&] {
       loop.poll();
       return application.receipts().size() > checks;

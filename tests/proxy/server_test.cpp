@@ -243,7 +243,7 @@ TEST(Server, TheAccessLogHoldsNoSecrets) {
 
 TEST(HealthChecks, FollowTheApplicationAndTakeAPermitForEachRequest) {
   Application application;
-  std::atomic<int> status = 500;
+  std::atomic<int> status = 200;
   application.handle([&](Peer& peer, const Answer&) { return peer.send(answer_text(status, "")); });
   wire::Setup setup = plain_setup({application.endpoint()});
   setup.mutable_services(0)->set_health_path("/ready");
@@ -251,7 +251,7 @@ TEST(HealthChecks, FollowTheApplicationAndTakeAPermitForEachRequest) {
   size_t asked = 0;
   size_t granted = 0;
   proxy::UnconfirmedRequests unconfirmed_requests(loop, setup, 0s);
-  const proxy::HealthChecks checks(loop, setup, unconfirmed_requests, [&](const auto& decide) {
+  const proxy::HealthChecks checks(loop, setup, unconfirmed_requests, [&](auto, const auto& decide) {
     decide(++asked == 1 ? nullptr : std::make_shared<size_t>(++granted));
   });
   const auto becomes = [&](bool healthy) {
@@ -261,6 +261,8 @@ TEST(HealthChecks, FollowTheApplicationAndTakeAPermitForEachRequest) {
     });
   };
   ASSERT_TRUE(becomes(true));
+  EXPECT_FALSE(application.receipts().empty());
+  status = 500;
   ASSERT_TRUE(becomes(false));
   status = 204;
   ASSERT_TRUE(becomes(true));
@@ -275,7 +277,7 @@ TEST(HealthChecks, StopAtAFrozenApplicationAndKeepTheirPermitsUntilItReads) {
   Loop loop;
   std::vector<std::weak_ptr<void>> permits;
   proxy::UnconfirmedRequests unconfirmed_requests(loop, setup, 0s);
-  const proxy::HealthChecks checks(loop, setup, unconfirmed_requests, [&](const auto& decide) {
+  const proxy::HealthChecks checks(loop, setup, unconfirmed_requests, [&](auto, const auto& decide) {
     if (permits.empty()) application.freeze();
     const auto permit = std::make_shared<bool>();
     permits.emplace_back(permit);

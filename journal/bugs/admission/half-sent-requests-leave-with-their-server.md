@@ -4,6 +4,6 @@
 
 **Cause.** The server's prober holds the permits of such requests, and `UnconfirmedRequests::reconfigure` drops it when the server is no longer listed.
 
-**Fix.** It is not fixed yet.
+**Fix.** A prober now [outlives its server's listing](forgotten-server-breaks-the-cap.md).
 
-**Test.** `test_the_cap_holds_when_a_frozen_server_with_large_requests_leaves_dns` in tests/faults/test_departed_servers.py is expected to fail.
+**Test.** `test_the_cap_holds_when_a_frozen_server_with_large_requests_leaves_dns` in tests/faults/test_departed_servers.py.

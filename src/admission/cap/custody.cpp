@@ -45,9 +45,9 @@ void Custody::on_shard_exit(ShardIndex shard) {
   unread_file_.clear_shard(shard);
 }
 
-void Custody::ask(std::function<void(SharedPermit)> decide) {
+void Custody::ask(std::uint64_t route, std::function<void(SharedPermit)> decide) {
   // It belongs to no service, so that no service's own limits hold it back.
-  const Request request{.service = counts_.number_of("(checks)"), .exempt = true};
+  const Request request{.service = counts_.number_of("(checks)"), .route = route, .exempt = true};
   const auto on_decision = [this, request, decide = std::move(decide)](Decision decision) {
     if (decision.kind != Decision::Kind::go) return decide(nullptr);
     own_shard_.finish(request);

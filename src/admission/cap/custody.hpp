@@ -34,7 +34,7 @@ class Custody {
   void on_shard_exit(ShardIndex shard);
 
   /// For a health check. Calls back once, with null for a refusal.
-  void ask(std::function<void(SharedPermit)> decide);
+  void ask(std::uint64_t route, std::function<void(SharedPermit)> decide);
   /// Permits for requests that an earlier run left unread, even if none is free.
   std::vector<SharedPermit> inherit(size_t count);
   /// The same for a gateway that has left the origin. They are held until every server has shown that it

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admission/supervisor_end.hpp"
+#include "gateway/supervisor/server_table.hpp"
 #include "gateway/supervisor/unread_copies.hpp"
 #include "proxy/checks/health.hpp"
 
@@ -9,8 +10,8 @@ namespace seawall::gateway {
 
 class Applications {
  public:
-  Applications(node::Node& node, admission::SupervisorEnd& admission, const proxy::wire::Setup& setup,
-               proxy::HealthChecks::OnTrial on_trial);
+  Applications(node::Node& node, admission::SupervisorEnd& admission, ServerTable& servers,
+               const proxy::wire::Setup& setup, proxy::HealthChecks::OnTrial on_trial);
   ~Applications();
 
   void reconfigure(const proxy::wire::Setup& setup);
@@ -26,6 +27,7 @@ class Applications {
   void tick();
 
   admission::Custody& custody_;
+  ServerTable& servers_;
   proxy::UnconfirmedRequests unconfirmed_requests_;
   UnreadCopies unread_copies_;
   proxy::HealthChecks health_;

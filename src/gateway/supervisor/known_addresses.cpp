@@ -1,7 +1,7 @@
 #include "gateway/supervisor/known_addresses.hpp"
 
+#include <fmt/format.h>
 #include <ifaddrs.h>
-#include <spdlog/spdlog.h>
 
 #include <boost/asio/ip/udp.hpp>
 #include <fstream>
@@ -78,10 +78,9 @@ std::vector<IpAddress> present_addresses(const config::MeshConfig& mesh, const c
 
 KnownAddresses::KnownAddresses(node::Node& node)
     : node_(node),
-      file_(node.directories().state / "known-addresses"),
-      lists_(parse((std::ostringstream() << std::ifstream(file_).rdbuf()).str())),
+      file_(node.loop(), node.directories().state / "known-addresses", 0600),
+      lists_(parse((std::ostringstream() << std::ifstream(file_.path()).rdbuf()).str())),
       on_host_(interface_addresses()),
-      disk_(node.loop(), 1),
       kernel_(node.loop(), 1),
       looking_(node.loop(), 500ms, [this](Instant) { list_interfaces(); }) {
   node.on_reload([this] { look_at_host(); });
@@ -93,7 +92,9 @@ KnownAddresses::KnownAddresses(node::Node& node)
   });
 }
 
-void KnownAddresses::learn(const std::vector<proxy::HealthChecks::Finding>& findings) {
+void KnownAddresses::learn(const std::vector<proxy::HealthChecks::Finding>& findings,
+                           const std::vector<IpAddress>& servers) {
+  if (std::exchange(servers_, servers) != servers) tell_all();
   std::vector<Endpoint> applications;
   std::vector<IpAddress> sources;
   for (const auto& finding : findings) {
@@ -107,12 +108,11 @@ void KnownAddresses::learn(const std::vector<proxy::HealthChecks::Finding>& find
 }
 
 std::vector<IpAddress> KnownAddresses::all() const {
-  std::vector<IpAddress> addresses;
+  std::set<IpAddress> addresses;
   for (const auto& [gateway, list] : lists_) {
-    if (node_.config().find_gateway(gateway) != nullptr)
-      std::ranges::copy(list, std::back_inserter(addresses));
+    if (node_.config().find_gateway(gateway) != nullptr) addresses.insert(list.begin(), list.end());
   }
-  return addresses;
+  return {addresses.begin(), addresses.end()};
 }
 
 KnownAddresses::Lists KnownAddresses::parse(std::string_view text) {
@@ -126,9 +126,9 @@ KnownAddresses::Lists KnownAddresses::parse(std::string_view text) {
   return lists;
 }
 
-std::string KnownAddresses::to_text() const {
+std::string KnownAddresses::to_text(const Lists& lists) {
   std::string text = fmt::format("{}\n", kVersion1);
-  for (const auto& [gateway, list] : lists_) {
+  for (const auto& [gateway, list] : lists) {
     for (const IpAddress& address : list) text += fmt::format("{} {}\n", gateway.value, address.to_string());
   }
   return text;
@@ -154,8 +154,8 @@ void KnownAddresses::look_at_host() {
   std::ranges::copy(present, std::back_inserter(list));
   if (list == lists_[self]) return;
   lists_[self] = std::move(list);
-  save();
-  for (const mesh::Peer& peer : node_.mesh().peers(config::Role::gateway)) tell(peer.id);
+  file_.save(to_text(lists_));
+  tell_all();
 }
 
 // A gateway has the last word on its own list. What it says of another serves a newcomer while that is down.
@@ -164,22 +164,17 @@ void KnownAddresses::hear(config::NodeId teller, std::string_view text) {
   Lists told = parse(text);
   lists_[teller] = told[teller];
   lists_.merge(told);
-  if (lists_ != before) save();
+  if (lists_ != before) file_.save(to_text(lists_));
 }
 
 void KnownAddresses::tell(config::NodeId gateway) {
-  node_.mesh().send_message(gateway, mesh::Topic::addresses, as_bytes(to_text()));
+  Lists told = lists_;
+  std::ranges::copy(servers_, std::back_inserter(told[node_.self().id]));
+  node_.mesh().send_message(gateway, mesh::Topic::addresses, as_bytes(to_text(told)));
 }
 
-void KnownAddresses::save() {
-  disk_.run(
-      [file = file_, text = to_text()] {
-        write_file(file, text, 0600);
-        return true;
-      },
-      [](const Outcome<bool>& outcome) {
-        if (!outcome.value) spdlog::warn("{}", outcome.error);
-      });
+void KnownAddresses::tell_all() {
+  for (const mesh::Peer& peer : node_.mesh().peers(config::Role::gateway)) tell(peer.id);
 }
 
 }  // namespace seawall::gateway

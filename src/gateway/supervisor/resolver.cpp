@@ -12,15 +12,51 @@
 #include "proxy/hiding/exposure.hpp"
 
 namespace seawall::gateway {
+namespace {
 
-std::set<IpAddress> look_up(const std::string& name) {
+using Tcp = boost::asio::ip::tcp;
+
+/// For one family, or for both.
+std::set<IpAddress> query(const std::string& name, std::optional<Tcp> family) {
   boost::asio::io_context context;
-  boost::asio::ip::tcp::resolver resolver(context);
+  Tcp::resolver resolver(context);
   boost::system::error_code error;
   std::set<IpAddress> addresses;
-  for (const auto& entry : resolver.resolve(name, "", error))
+  for (const auto& entry :
+       family ? resolver.resolve(*family, name, "", error) : resolver.resolve(name, "", error))
     addresses.insert(from_asio(entry.endpoint()).address);
-  if (addresses.empty()) throw Error("cannot resolve {}: {}", name, error.message());
+  if (error && error != boost::asio::error::host_not_found)
+    throw Error("cannot resolve {}: {}", name, error.message());
+  return addresses;
+}
+
+void require_any(const std::string& name, const std::set<IpAddress>& addresses) {
+  if (addresses.empty()) throw Error("cannot resolve {}: it has no address", name);
+}
+
+}  // namespace
+
+// The C library reports success if the query for either family succeeds.
+std::set<IpAddress> look_up_again(const std::string& name, const std::set<IpAddress>& known) {
+  std::set<IpAddress> found = query(name, std::nullopt);
+  for (const Tcp family : {Tcp::v4(), Tcp::v6()}) {
+    const auto is_of_family = [&](const IpAddress& address) {
+      return address.is_v4() == (family == Tcp::v4());
+    };
+    if (std::ranges::any_of(found, is_of_family) || std::ranges::none_of(known, is_of_family)) continue;
+    try {
+      found.merge(query(name, family));
+    } catch (const Error&) {
+      if (found.empty()) throw;
+      std::ranges::copy_if(known, std::inserter(found, found.end()), is_of_family);
+    }
+  }
+  return found;
+}
+
+std::set<IpAddress> look_up(const std::string& name) {
+  std::set<IpAddress> addresses = query(name, std::nullopt);
+  require_any(name, addresses);
   return addresses;
 }
 
@@ -36,6 +72,10 @@ std::string to_string(const std::set<IpAddress>& addresses) {
   std::vector<std::string> texts(addresses.size());
   std::ranges::transform(addresses, texts.begin(), &IpAddress::to_string);
   return fmt::to_string(fmt::join(texts, ", "));
+}
+
+void Resolver::restore(const Names& names) {
+  for (const auto& [text, addresses] : names) names_[text] = {.is_tried = true, .addresses = addresses};
 }
 
 void Resolver::configure(const config::MeshConfig& mesh, config::NodeId gateway, Instant now) {
@@ -55,76 +95,90 @@ void Resolver::configure(const config::MeshConfig& mesh, config::NodeId gateway,
     Name& name = names_[text];
     name.is_own = is_own;
     name.due = now;
-    if (is_own) std::erase_if(name.addresses, std::bind_front(proxy::exposes, std::cref(origin_)));
+    warn_of_exposed(text, name);
   }
 }
 
 bool Resolver::poll(Instant now) {
   bool changed = false;
   for (auto& [text, name] : names_) {
-    if (name.answer.valid() && name.answer.wait_for(0s) == std::future_status::ready)
-      changed |= collect(text, name);
+    if (name.answer.valid() && name.answer.wait_for(0s) == std::future_status::ready) {
+      changed |= collect(text, name, now);
+      changed |= !std::exchange(name.is_tried, true);
+    }
+    if (name.denied_since && now - *name.denied_since >= kLongestDenial && !name.addresses.empty()) {
+      if (name.is_own) spdlog::warn("{} is no longer at {}", text, to_string(name.addresses));
+      name.addresses.clear();
+      changed = true;
+    }
     if (!name.answer.valid() && now >= name.due) {
       name.due = now + kPeriod;
-      std::packaged_task<std::set<IpAddress>(const std::string&)> task(look_up_);
+      std::packaged_task<std::set<IpAddress>()> task(std::bind_front(look_up_, text, name.addresses));
       name.answer = task.get_future();
-      std::thread(std::move(task), text).detach();
+      std::thread(std::move(task)).detach();
     }
-    for (const IpAddress& address : name.addresses) last_seen_[address] = now;
-    for (const IpAddress& address : name.left_out) last_seen_[address] = now;
   }
-  const size_t forgotten =
-      std::erase_if(last_seen_, [&](const auto& seen) { return now - seen.second > kMemory; });
-  return changed || forgotten > 0;
+  return changed;
 }
 
-bool Resolver::collect(const std::string& text, Name& name) {
-  std::set<IpAddress> found;
+bool Resolver::collect(const std::string& text, Name& name, Instant now) {
+  const std::optional<Instant> denied_since = std::exchange(name.denied_since, std::nullopt);
+  std::optional<std::set<IpAddress>> found;
   try {
     found = name.answer.get();
-    require_outside(announced_, text, found);
+    require_any(text, *found);
+    require_outside(announced_, text, *found);
   } catch (const std::exception& error) {
-    const std::optional<bool> resolved = std::exchange(name.resolves, false);
-    if (resolved != false && name.is_own)
-      spdlog::warn("{}; keeping its {} known addresses", error.what(), name.addresses.size());
-    return !resolved.has_value();
+    if (found) name.denied_since = denied_since.value_or(now);
+    if (!std::exchange(name.is_failing, true) && name.is_own)
+      spdlog::warn("{}; keeping its {} known addresses for now", error.what(), name.addresses.size());
+    return false;
   }
-  name.resolves = true;
-  const bool leaves_others_out = leave_out_exposed(text, name, found);
-  if (found.empty() || found == name.addresses) return leaves_others_out;
-  name.addresses = std::move(found);
+  name.is_failing = false;
+  if (found == name.addresses) return false;
+  name.addresses = std::move(*found);
   spdlog::info("{} is at {}", text, to_string(name.addresses));
+  warn_of_exposed(text, name);
   return true;
 }
 
-bool Resolver::leave_out_exposed(const std::string& text, Name& name, std::set<IpAddress>& found) const {
-  const std::set<IpAddress> before = std::exchange(name.left_out, {});
-  for (const IpAddress& address : found) {
+void Resolver::warn_of_exposed(const std::string& text, const Name& name) const {
+  for (const IpAddress& address : name.addresses) {
     if (!name.is_own || !proxy::exposes(origin_, address)) continue;
-    name.left_out.insert(address);
-    if (before.contains(address)) continue;
     spdlog::warn("{} has the public address {}, which gets no requests. {}", text, address.to_string(),
                  proxy::explain_exposure(address));
   }
-  for (const IpAddress& address : name.left_out) found.erase(address);
-  return name.left_out != before;
+}
+
+void Resolver::await_first(Instant deadline) const {
+  for (const auto& [text, name] : names_) {
+    if (!name.is_tried && name.answer.valid()) name.answer.wait_for(deadline - Clock::now());
+  }
 }
 
 bool Resolver::is_starting(const config::Application& application) const {
   const auto* name = std::get_if<std::string>(&application.host);
-  return name != nullptr && names_.contains(*name) && !names_.at(*name).resolves.has_value();
+  return name != nullptr && names_.contains(*name) && !names_.at(*name).is_tried;
+}
+
+bool Resolver::has_tried_all() const {
+  return std::ranges::all_of(names_, [](const auto& entry) { return entry.second.is_tried; });
 }
 
 std::set<IpAddress> Resolver::addresses(const config::Application& application) const {
   if (const auto* address = std::get_if<IpAddress>(&application.host)) return {*address};
   const auto found = names_.find(std::get<std::string>(application.host));
-  return found == names_.end() ? std::set<IpAddress>() : found->second.addresses;
+  if (found == names_.end()) return {};
+  std::set<IpAddress> usable = found->second.addresses;
+  if (found->second.is_own) std::erase_if(usable, std::bind_front(proxy::exposes, std::cref(origin_)));
+  return usable;
 }
 
-std::vector<IpAddress> Resolver::recent() const {
-  std::vector<IpAddress> all;
-  all.reserve(last_seen_.size());
-  for (const auto& [address, seen] : last_seen_) all.push_back(address);
+Resolver::Names Resolver::names() const {
+  Names all;
+  for (const auto& [text, name] : names_) {
+    if (name.is_tried) all[text] = name.addresses;
+  }
   return all;
 }
 

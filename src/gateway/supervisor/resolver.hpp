@@ -13,7 +13,10 @@
 
 namespace seawall::gateway {
 
-/// Asks the system's resolver, and waits. Throws Error if the name has no address.
+/// Asks the system's resolver, and waits. Empty if the name has no address, and throws Error if that is not
+/// known. If only the query for one family fails, that family's `known` addresses stand in.
+std::set<IpAddress> look_up_again(const std::string& name, const std::set<IpAddress>& known);
+/// Throws Error unless the name has an address.
 std::set<IpAddress> look_up(const std::string& name);
 /// Throws Error if one is `announced`: each request would go round the mesh for ever.
 void require_outside(const std::vector<Prefix>& announced, const std::string& name,
@@ -24,44 +27,51 @@ class Resolver {
  public:
   /// The system's resolver does not say how long an answer lasts.
   static constexpr Duration kPeriod = 5s;
-  /// For so long, an address that a name has lost may still be mentioned in answers.
-  static constexpr Duration kMemory = 1h;
+  /// A name must have no address for three look-ups in a row to lose those that it had, since a name server
+  /// that is starting, or a hosts file that is being written, denies names too.
+  static constexpr Duration kLongestDenial = 13s;
 
-  using LookUp = std::function<std::set<IpAddress>(const std::string& name)>;
+  using LookUp =
+      std::function<std::set<IpAddress>(const std::string& name, const std::set<IpAddress>& known)>;
+  using Names = std::map<std::string, std::set<IpAddress>>;
 
-  explicit Resolver(LookUp look_up = gateway::look_up) : look_up_(std::move(look_up)) {}
+  explicit Resolver(LookUp look_up = look_up_again) : look_up_(std::move(look_up)) {}
 
+  /// Begins with what an earlier run's names() gave. Call it before configure().
+  void restore(const Names& names);
   /// Follows the names of all origins, since all their addresses are hidden.
   void configure(const config::MeshConfig& mesh, config::NodeId gateway, Instant now);
   /// Begins and collects look-ups. True if any addresses have changed, or a first look-up has ended.
   bool poll(Instant now);
+  /// Blocks until the first look-ups that poll() has begun can be collected.
+  void await_first(Instant deadline) const;
   /// Whether the first look-up of its name is still under way.
   [[nodiscard]] bool is_starting(const config::Application& application) const;
+  [[nodiscard]] bool has_tried_all() const;
 
-  /// From the last look-up that gave any. Those that would expose this origin are left out.
+  /// From the last answer. Those that would expose this origin are left out.
   [[nodiscard]] std::set<IpAddress> addresses(const config::Application& application) const;
-  /// All that any name has, or had within kMemory, even if they were left out.
-  [[nodiscard]] std::vector<IpAddress> recent() const;
+  /// Each name that has been tried, with its addresses, even those that were left out.
+  [[nodiscard]] Names names() const;
 
  private:
   struct Name {
     bool is_own = false;
-    std::optional<bool> resolves;  // as of the last look-up
+    bool is_tried = false;
+    bool is_failing = false;
+    std::optional<Instant> denied_since;
     std::set<IpAddress> addresses;
-    std::set<IpAddress> left_out;
     Instant due;
     std::future<std::set<IpAddress>> answer;
   };
 
-  bool collect(const std::string& text, Name& name);
-  /// Moves those of `found` that would expose this origin to `left_out`. True if that has changed.
-  bool leave_out_exposed(const std::string& text, Name& name, std::set<IpAddress>& found) const;
+  bool collect(const std::string& text, Name& name, Instant now);
+  void warn_of_exposed(const std::string& text, const Name& name) const;
 
   LookUp look_up_;
   config::Origin origin_;
   std::vector<Prefix> announced_;
   std::map<std::string, Name> names_;
-  std::map<IpAddress, Instant> last_seen_;
 };
 
 }  // namespace seawall::gateway

@@ -137,9 +137,9 @@ void keep_applications(const wire::Setup& present, wire::Setup& next) {
 }
 
 void set_applications(wire::Setup& setup, const config::MeshConfig& mesh, config::NodeId gateway,
-                      const Resolver& resolver) {
+                      const Resolver& resolver, const std::vector<IpAddress>& remembered) {
   std::set<IpAddress> hidden(mesh.gateway.hidden_addresses.begin(), mesh.gateway.hidden_addresses.end());
-  for (const IpAddress& address : resolver.recent()) hidden.insert(address);
+  hidden.insert(remembered.begin(), remembered.end());
   for (const config::Origin& origin : mesh.origins) {
     for (const auto& [service, applications] : origin.applications) {
       for (const config::Application& application : applications)

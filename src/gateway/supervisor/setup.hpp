@@ -35,6 +35,6 @@ void keep_applications(const proxy::wire::Setup& present, proxy::wire::Setup& ne
 /// Gives each service its applications at that gateway's origin, and hides those of all origins. One
 /// with a name that has yet to be looked up also keeps those that it has.
 void set_applications(proxy::wire::Setup& setup, const config::MeshConfig& mesh, config::NodeId gateway,
-                      const Resolver& resolver);
+                      const Resolver& resolver, const std::vector<IpAddress>& remembered = {});
 
 }  // namespace seawall::gateway

@@ -71,7 +71,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
       shards_(node.loop(), std::move(shard_command), shards_needed(node.config().gateway)),
       shard_config_(node, shards_),
       admission_(node, shards_, std::bind_front(&Supervisor::ban, this)),
-      applications_(node, admission_, setup_,
+      applications_(node, admission_, servers_, follow_applications(),
                     [this](const proxy::wire::BodyTrial& trial) {
                       wire::Orders orders;
                       *orders.add_body_trials() = trial;
@@ -95,7 +95,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
     if (const auto wanted = mesh::decode<proxy::wire::BodyTrial>(as_bytes(message.bytes)))
       applications_.health().request_trial(*wanted);
   });
-  follow_applications();
+  applications_.health().on_change = [this] { share_conditions(); };
   share_conditions();
   ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   if (!loaded_.log_error.empty()) spdlog::error("{}", loaded_.log_error);
@@ -103,6 +103,8 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
   node.prepare_reloads(std::bind_front(&Supervisor::prepare, this));
   node.on_reload([this] { reload(); });
   node.add_needs([this] { return missing_applications(); });
+  node.add_need("an answer from its name server",
+                [this] { return has_started_ || servers_.resolver().has_tried_all(); });
   node.add_need("workers that answer", [this] { return shards_.all_answer(); });
   node.add_status("proxy", [this] { return status(); });
   node.add_status("detours", [this] { return detours_status(); });
@@ -183,14 +185,15 @@ void Supervisor::reload() {
                  needed);
 }
 
-void Supervisor::follow_applications() {
+const proxy::wire::Setup& Supervisor::follow_applications() {
   described_ = node_.config();
-  resolver_.configure(described_, node_.self().id, Clock::now());
-  set_applications(setup_, described_, node_.self().id, resolver_);
+  servers_.configure(described_, node_.self().id, Clock::now());
+  set_applications(setup_, described_, node_.self().id, servers_.resolver(), servers_.hidden());
+  return setup_;
 }
 
 void Supervisor::share_setup() {
-  set_applications(setup_, described_, node_.self().id, resolver_);
+  set_applications(setup_, described_, node_.self().id, servers_.resolver(), servers_.hidden());
   applications_.reconfigure(setup_);
   wire::Orders orders;
   *orders.mutable_setup() = setup_;
@@ -235,7 +238,7 @@ std::vector<bool> Supervisor::share_conditions() {
   conditions.set_crowded(admission_.supervisor().is_short_of_connections());
   conditions.set_closing(has_reached(Drain::Stage::closing));
   const auto findings = applications_.health().findings();
-  known_addresses_.learn(findings);
+  known_addresses_.learn(findings, servers_.own());
   for (const IpAddress& address : known_addresses_.all()) conditions.add_known_addresses(address.to_string());
   const auto& services = node_.config().services;
   std::vector<bool> healthy(services.size());
@@ -246,7 +249,7 @@ std::vector<bool> Supervisor::share_conditions() {
     proxy::wire::Conditions::Sick& sick = *conditions.add_sick_applications();
     sick.set_service(finding.service);
     sick.set_endpoint(finding.application.to_string());
-    sick.set_barred(finding.barred);
+    sick.set_barred(!finding.is_last_resort);
   }
   if (conditions.SerializeAsString() != conditions_.SerializeAsString()) {
     conditions_ = conditions;
@@ -329,8 +332,8 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
 
 void Supervisor::tick(Instant now) {
   is_dismissed_ = dismissal_.is_in_force(now) || handlers_.lacks_request_rules();
-  if (resolver_.poll(now)) share_setup();
-  has_started_ |= shards_.ready_count() == shards_.size();
+  if (servers_.poll(now)) share_setup();
+  has_started_ |= shards_.ready_count() == shards_.size() && servers_.resolver().has_tried_all();
   advance_drain(now);
   share_partners();
   share_backlogs();

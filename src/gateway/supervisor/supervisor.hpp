@@ -16,7 +16,6 @@
 #include "gateway/supervisor/futile_retries.hpp"
 #include "gateway/supervisor/known_addresses.hpp"
 #include "gateway/supervisor/regulars.hpp"
-#include "gateway/supervisor/resolver.hpp"
 #include "gateway/supervisor/served_certificates.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "gateway/supervisor/ticket_keys.hpp"
@@ -74,7 +73,7 @@ class Supervisor {
   void ban(const admission::Supervisor::Ban& ban);
   void reload();
   void rotate_tickets();
-  void follow_applications();
+  const proxy::wire::Setup& follow_applications();
   void share_setup();
   void advance_drain(Instant now);
   void share_partners();
@@ -100,7 +99,9 @@ class Supervisor {
   proxy::wire::Setup& setup_ = loaded_.setup;
   std::shared_ptr<LoadedSetup> prepared_;  // while prepare() calls back
   config::MeshConfig described_;           // as it was for setup_, which a failed reload leaves
-  Resolver resolver_;
+  // One copy outlasts a disk that is full or hangs, and the other a reboot.
+  ServerTable servers_{node_.loop(),
+                       {node_.directories().runtime / "servers", node_.directories().state / "servers"}};
   ServedCertificates certificates_{node_, setup_};
   TicketKeys ticket_keys_{node_.mesh(), setup_};
   proxy::wire::Conditions conditions_;
@@ -120,7 +121,7 @@ class Supervisor {
   std::set<std::string> predecessor_lacked_;
   bool can_serve_ = false;
   bool has_had_site_ = false;
-  bool has_started_ = false;  // all its shards have been ready
+  bool has_started_ = false;  // all its shards have been ready, and all host names tried
   std::optional<Drain> drain_;
   std::function<void()> on_drained_;
   std::vector<ShardReport::Levels> levels_;

@@ -1,5 +1,7 @@
 #include "proxy/checks/check_connection.hpp"
 
+#include "base/random.hpp"
+
 namespace seawall::proxy {
 namespace {
 
@@ -10,13 +12,16 @@ constexpr Duration kSlowConnect = 1s;
 Task<bool> CheckConnection::take_permit() {
   if (context_.unconfirmed_requests.bars(application_)) co_return false;
   permit_.reset();
-  context_.ask_permit(lifetime_.guard([this](SharedPermit permit) {
+  // Applications that hang share one route's limit, so they can neither take all permits nor stop other
+  // checks.
+  const std::uint64_t route = unconfirmed_.empty() ? stable_hash(application_.to_string()) : 0;
+  context_.ask_permit(route, lifetime_.guard([this](SharedPermit permit) {
     permit_ = std::move(permit);
     fiber_.wake();
   }));
   while (!permit_) co_await fiber_.wait(Fiber::kNever);
   if (*permit_ == nullptr || context_.unconfirmed_requests.bars(application_)) co_return false;
-  context_.permits.insert(*permit_);
+  context_.permits.emplace(application_, *permit_);
   co_return true;
 }
 
@@ -45,6 +50,7 @@ Task<Io> CheckConnection::read_answer(Instant deadline, bool whole) {
     }
     if (answer_.state() != Parser::State::in_head) {
       if (std::exchange(unanswered_, nullptr)) stream_->reset_on_close(false);
+      unconfirmed_.clear();
       if (answer_.failed()) co_return Io::failed;
       if (answer_.done() || !whole) co_return Io::done;
       answer_.body().clear();
@@ -64,12 +70,15 @@ void CheckConnection::close() {
     if (!is_settled) unconfirmed_requests.hold(permit, application);
   };
   context_.unconfirmed_requests.on_silence(application_);
+  if (counts_on_ack && stream->is_acknowledged()) return;
+  unconfirmed_.insert(permit);
   stream->is_acknowledged() ? context_.abandoned.watch(*stream, on_end) : on_end(false);
 }
 
 void CheckConnection::tick(Instant now) {
   if (connecting_since_ && now - *connecting_since_ > kSlowConnect)
     context_.unconfirmed_requests.on_silence(application_);
+  std::erase_if(unconfirmed_, [](const auto& permit) { return permit.expired(); });
   fiber_.wake_if_due(now);
 }
 

@@ -14,14 +14,15 @@ namespace seawall::proxy {
 
 constexpr Duration kCheckTimeout = 3s;
 
-/// Calls back once, with null for a refusal.
-using AskPermit = std::function<void(std::function<void(SharedPermit)>)>;
+/// Calls back once, with null for a refusal. The cap limits the unread requests of each `route`.
+using AskPermit = std::function<void(std::uint64_t route, std::function<void(SharedPermit)>)>;
 
 /// What the checks of one gateway share.
 struct CheckContext {
   UnconfirmedRequests& unconfirmed_requests;
   AskPermit ask_permit;
-  WeakPermits permits;  ///< Of the requests that are not known to have been read.
+  /// Of the requests that are not known to have been read.
+  std::multimap<Endpoint, std::weak_ptr<void>> permits;
   Poller poller;
   Abandoned abandoned;
 };
@@ -46,10 +47,14 @@ class CheckConnection {
   /// Call it a few times a second.
   void tick(Instant now);
 
+  /// How many of its requests since the last answer may lie unread.
+  [[nodiscard]] size_t unconfirmed() const { return unconfirmed_.size(); }
   [[nodiscard]] Protocol protocol() const { return protocol_; }
   Fiber& fiber() { return fiber_; }
   Stream& stream() { return *stream_; }
   Parser& answer() { return answer_; }
+
+  bool counts_on_ack = false;  ///< As the service's requests do.
 
  private:
   CheckContext& context_;
@@ -58,6 +63,7 @@ class CheckConnection {
   Protocol protocol_;
   std::optional<SharedPermit> permit_;  // once the cap has ruled
   SharedPermit unanswered_;             // from the sending of a request until its answer
+  WeakPermits unconfirmed_;
   std::optional<Instant> connecting_since_;
   Fiber fiber_;
   std::shared_ptr<Stream> stream_;

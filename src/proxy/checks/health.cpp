@@ -2,118 +2,30 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
+#include "proxy/checks/host_choice.hpp"
 #include "proxy/tcp/proxy_header.hpp"
-#include "proxy/tls/certificates.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr Duration kPeriod = 1s;
+constexpr Duration kTickPeriod = 100ms;
 /// Trials take from the cap. They come this seldom, unless shards ask so often that the share is small.
 constexpr Duration kTrialPeriod = 10s;
 constexpr int kRequestsThatHastenTrial = 10;
 constexpr int kFailuresThatSicken = 2;
 
-/// The Host of a check. Many applications serve only their own names, so unless the operator has set one,
-/// those that clients can use are tried in turn. A redirect may come from a server in front of the
-/// application, so beside a name that gives one, the others are still tried for a 2xx. If it objects to
-/// them all, so is www below each wildcard. A redirect may also ask for HTTPS, so these trials say that the
-/// client uses it, and the name itself has one.
-class HostChoice {
- public:
-  explicit HostChoice(const wire::Service& service)
-      : address_(service.endpoints(0)),
-        is_known_(!service.health_host().empty()),
-        is_named_(is_known_),
-        serves_https_(!service.certificate().empty()) {
-    const Endpoint endpoint = Endpoint::parse(service.endpoints(0)).value();
-    const std::string port =
-        endpoint.port == (serves_https_ ? 443 : 80) ? "" : fmt::format(":{}", endpoint.port);
-    if (is_known_) names_.push_back(service.health_host());
-    const auto add = [&](const std::string& name) {
-      const bool is_wildcard = name.starts_with('*');
-      std::vector<std::string>& list = is_wildcard ? guesses_ : names_;
-      const std::string host = (is_wildcard ? "www" + name.substr(1) : name) + port;
-      if (std::ranges::count(list, host) == 0) list.push_back(host);
-    };
-    std::ranges::for_each(service.hosts(), add);
-    if (serves_https_)
-      std::ranges::for_each(host_names(read_certified_keys(service.certificate(), service.key())), add);
-    if (!service.application_name().empty()) names_.push_back(service.application_name());
-    names_.push_back(address_);
-  }
-
-  [[nodiscard]] const std::string& name() const {
-    if (is_guessing_) return guesses_.front();
-    return is_on_trial_ ? names_[tried_] : names_.front();
-  }
-
-  [[nodiscard]] bool says_https() const { return serves_https_ && (needs_https_ || is_on_trial_); }
-
-  /// After a reload, the search goes on where it was.
-  void resume(const HostChoice& before) {
-    for (const std::string& guess : guesses_) {
-      if (std::ranges::count(before.names_, guess) > std::ranges::count(names_, guess))
-        names_.push_back(guess);
-    }
-    for (const std::string& name : names_) {
-      if (before.failing_.contains(name)) failing_.insert(name);
-    }
-    needs_https_ = before.needs_https_;
-    if (!is_known_) std::ranges::rotate(names_, std::ranges::find(names_, before.names_.front()));
-  }
-
-  /// Whether a check with name() passed, unless it tells nothing. `status` is 0 if there was no answer.
-  std::optional<bool> judge(int status) {
-    const bool passed = status >= 200 && status < 400;
-    if (std::exchange(is_guessing_, false)) {
-      std::ranges::rotate(guesses_, guesses_.begin() + 1);
-      if (status / 100 != 2) return std::nullopt;
-      names_.insert(names_.begin(), guesses_.back());
-    }
-    if (std::exchange(is_on_trial_, false)) {
-      if (status / 100 != 2 && (tried_ != 0 || status < 500)) return std::nullopt;
-      std::swap(names_.front(), names_[tried_]);
-      needs_https_ = true;
-    }
-    // A path that has never passed may be a wrong one, which only the redirect has hidden.
-    if (!is_settled_ && status / 100 == 4 && std::exchange(needs_https_, false)) return std::nullopt;
-    is_settled_ |= status / 100 == 2;
-    if (passed && !is_settled_) begin_trial();
-    is_known_ |= passed;
-    if (is_known_) return passed;
-    if (status >= 500) failing_.insert(name());
-    if (status >= 400 && status < 500) failing_.erase(name());
-    std::ranges::rotate(names_, names_.begin() + 1);
-    const bool objects_only_to_name = failing_.empty() && (status == 400 || status == 403 || status == 421);
-    is_guessing_ = objects_only_to_name && names_.back() == address_ && !guesses_.empty();
-    return objects_only_to_name;
-  }
-
- private:
-  // The bare address is left out, since a server's default site may pass whatever ails the application.
-  void begin_trial() {
-    do {
-      tried_ = is_named_ ? 0 : (tried_ + 1) % names_.size();
-    } while (tried_ != 0 && names_[tried_] == address_);
-    is_on_trial_ = tried_ != 0 || (serves_https_ && !needs_https_);
-  }
-
-  std::vector<std::string> names_;
-  std::vector<std::string> guesses_;
-  std::string address_;
-  bool is_known_;
-  bool is_named_;  // by the operator
-  bool serves_https_;
-  bool needs_https_ = false;
-  bool is_settled_ = false;
-  bool is_on_trial_ = false;
-  bool is_guessing_ = false;
-  size_t tried_ = 0;
-  std::set<std::string> failing_;  // names whose last answer was a 5xx
+/// Of a service's applications, only those with the best get requests.
+enum class Evidence : std::uint8_t {
+  none,
+  weak,  ///< It awaits its first check in the place of a healthy one, or objects to every name.
+  passed,
 };
+
+/// Each check that may lie unread holds a permit, so after two of them the pauses double.
+Duration pause_after(size_t unconfirmed) {
+  return unconfirmed <= 2 ? 0s : kPeriod * (1 << std::min<size_t>(unconfirmed - 2, 16));
+}
 
 std::vector<Field> check_fields(const HostChoice& host) {
   std::vector<Field> fields{{"Host", host.name()}, {"User-Agent", "seawall-health"}};
@@ -146,13 +58,38 @@ struct HealthChecks::Target {
         checks(context, finding.application, *tls ? &**tls : nullptr, protocol),
         trials(context, finding.application, *tls ? &**tls : nullptr) {}
 
+  [[nodiscard]] bool is_sick() const { return failures == kFailuresThatSicken; }
+
+  [[nodiscard]] Evidence evidence() const {
+    if (is_sick()) return Evidence::none;
+    if (!is_proven) return is_presumed ? Evidence::weak : Evidence::none;
+    return path.empty() || !host->known_name().empty() ? Evidence::passed : Evidence::weak;
+  }
+
+  /// For an application that is now checked in another manner.
+  void succeed(const Target& old) {
+    finding.source = old.finding.source;
+    if (checks.protocol() == Protocol::http1) finding.trial = old.finding.trial;
+    failures = old.failures;
+    is_proven = old.is_proven;
+    is_presumed = old.is_presumed;
+    has_answered_badly = old.has_answered_badly;
+    host->resume(*old.host);
+  }
+
   Finding finding;
   int failures = 0;
-  std::string path;  // empty if connecting is enough
+  bool is_proven = false;  // by a check in any manner
+  bool is_presumed = false;
+  bool has_answered_badly = false;  // since its last pass
+  std::string path;                 // empty if connecting is enough
+  bool is_passthrough = false;
   bool proxy_protocol = false;
   std::optional<HostChoice> host;
   std::shared_ptr<const std::optional<TlsContext>> tls;
-  std::string manner;      // all that decides how it is checked
+  std::string manner;  // with the next, all that decides how it is checked
+  std::string names;
+  bool has_begun = false;
   int trial_requests = 0;  // since the last trial
   CheckConnection checks;
   CheckConnection trials;
@@ -161,97 +98,145 @@ struct HealthChecks::Target {
 };
 
 HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, UnconfirmedRequests& unconfirmed_requests,
-                           AskPermit ask_permit, OnTrial on_trial)
+                           AskPermit ask_permit, OnTrial on_trial, Recall recall)
     : context_{.unconfirmed_requests = unconfirmed_requests,
                .ask_permit = std::move(ask_permit),
                .poller = Poller()},
       on_trial_(std::move(on_trial)),
+      recall_(std::move(recall)),
       watch_(loop, context_.poller.fd(), [this] { context_.poller.poll({}); }),
-      ticker_(loop, 100ms, [this](Instant now) {
+      ticker_(loop, kTickPeriod, [this](Instant now) {
         context_.poller.poll({});  // first, so that a pause of this process is not blamed on an application
         for (const auto& target : targets_) {
           target->checks.tick(now);
           target->trials.tick(now);
         }
-        std::erase_if(context_.permits, [](const auto& permit) { return permit.expired(); });
+        std::erase_if(context_.permits, [](const auto& one) { return one.second.expired(); });
         context_.abandoned.sweep();
       }) {
   reconfigure(setup);
+  has_started_ = true;
 }
 
 HealthChecks::~HealthChecks() = default;
 
 void HealthChecks::reconfigure(const wire::Setup& setup) {
-  const auto before = std::exchange(targets_, {});
+  const std::vector<Finding> found = findings();
+  Targets before = std::exchange(targets_, {});
+  for (const wire::Service& service : setup.services()) add_targets(service, before, found);
   for (const auto& target : before) {
     target->checks.close();
     target->trials.close();
   }
-  for (const wire::Service& service : setup.services()) {
-    // Both are slow to make.
-    const auto tls = std::make_shared<const std::optional<TlsContext>>(application_tls(service));
-    const HostChoice host(service);
-    const std::string manner = fmt::format(
-        "{} {} {} {} {}", service.application_http2(), service.health_path(), service.health_host(),
-        service.application_name(), std::hash<std::string>()(service.application_ca()));
-    for (const std::string& application : service.applications()) {
-      Target& target = *targets_.emplace_back(
-          std::make_unique<Target>(context_, Finding{service.name(), Endpoint::parse(application).value()},
-                                   tls, service.application_http2() ? Protocol::http2 : Protocol::http1));
-      target.host = host;
-      for (const auto& old : before) {
-        if (old->finding.service != service.name() || old->finding.application != target.finding.application)
-          continue;
-        target.finding.healthy = old->finding.healthy;
-        target.finding.has_passed = old->finding.has_passed && old->manner == manner;
-        target.finding.source = old->finding.source;
-        if (!service.application_http2()) target.finding.trial = old->finding.trial;
-        target.failures = old->failures;
-        target.host->resume(*old->host);
-      }
-      target.manner = manner;
-      target.proxy_protocol = service.passthrough().proxy_protocol();
-      target.path = service.health_path();
-      target.checking = watch(target);
-      target.checking.start();
-      target.trying = run_trials(target);
-      target.trying.start();
-    }
+  for (const auto& target : targets_) {
+    if (std::exchange(target->has_begun, true)) continue;
+    target->checking = watch(*target);
+    target->checking.start();
+    target->trying = run_trials(*target);
+    target->trying.start();
   }
 }
 
-Task<> HealthChecks::watch(Target& target) {
-  int& failures = target.failures;
-  while (true) {
-    const Instant next = Clock::now() + kPeriod;
-    if (const auto passed = co_await check(target)) {
-      failures = *passed ? 0 : std::min(failures + 1, kFailuresThatSicken);
-      target.finding.has_passed |= *passed;
+void HealthChecks::add_targets(const wire::Service& service, Targets& before,
+                               const std::vector<Finding>& found) {
+  // Both are slow to make.
+  const auto tls = std::make_shared<const std::optional<TlsContext>>(application_tls(service));
+  const HostChoice host(service);
+  const std::string manner =
+      fmt::format("{} {} {} {} {}", service.application_http2(), service.health_path(), service.health_host(),
+                  service.application_name(), std::hash<std::string>()(service.application_ca()));
+  const std::string names = host.describe();
+  for (const std::string& text : service.applications()) {
+    const Endpoint application = Endpoint::parse(text).value();
+    const auto old = std::ranges::find_if(before, [&](const auto& one) {
+      return one->finding.service == service.name() && one->finding.application == application;
+    });
+    if (old != before.end() && (*old)->manner == manner && (*old)->names == names) {
+      targets_.push_back(std::move(*old));
+      before.erase(old);
+    } else {
+      Target& added = *targets_.emplace_back(
+          std::make_unique<Target>(context_, Finding{service.name(), application}, tls,
+                                   service.application_http2() ? Protocol::http2 : Protocol::http1));
+      added.host = host;
+      added.manner = manner;
+      added.names = names;
+      added.path = service.health_path();
+      added.finding.has_passed =
+          old != before.end() && (*old)->finding.has_passed && (*old)->manner == manner;
+      old != before.end() ? added.succeed(**old) : introduce(added, found);
     }
-    target.checks.close();
-    Finding& finding = target.finding;
-    if (const bool healthy = failures < kFailuresThatSicken;
-        healthy != std::exchange(finding.healthy, healthy)) {
-      spdlog::warn("the application of {} at {} is {}{}", finding.service, finding.application.to_string(),
-                   healthy ? "healthy again" : "failing its health check",
-                   !healthy && target.checks.protocol() == Protocol::http2 ? " over HTTP/2" : "");
-    }
-    while (co_await target.checks.fiber().wait(next)) {
-    }
+    Target& target = *targets_.back();
+    target.is_passthrough = service.has_passthrough();
+    target.proxy_protocol = service.passthrough().proxy_protocol();
+    target.checks.counts_on_ack = target.trials.counts_on_ack =
+        service.count_on_ack() && !service.application_http2();
   }
+}
+
+void HealthChecks::introduce(Target& target, const std::vector<Finding>& found) const {
+  const History history = recall_ ? recall_(target.finding.application) : History();
+  for (const std::string& name : history.passed_hosts) target.host->recall(name);
+  target.host->set_needs_https(history.needs_https);
+  bool is_new_service = true;
+  bool was_served = false;
+  for (const Finding& other : found) {
+    if (other.service != target.finding.service) continue;
+    target.host->prefer(other.passed_host);
+    if (other.needs_https) target.host->set_needs_https(true);
+    is_new_service = false;
+    was_served |= other.healthy;
+  }
+  target.is_presumed = has_started_ && !history.was_failing && (is_new_service || was_served);
+}
+
+Task<> HealthChecks::watch(Target& target) {
+  Fiber& fiber = target.checks.fiber();
+  while (true) {
+    while (!target.path.empty() && context_.unconfirmed_requests.bars(target.finding.application))
+      co_await fiber.wait(Clock::now());  // for the next tick
+    const Instant next = Clock::now() + kPeriod;
+    const std::optional<bool> passed = co_await check(target);
+    target.checks.close();
+    if (passed) note_check(target, *passed);
+    const Instant ended = Clock::now();
+    while (Clock::now() < std::max(next, ended + pause_after(target.checks.unconfirmed())))
+      co_await fiber.wait(next);
+  }
+}
+
+void HealthChecks::note_check(Target& target, bool passed) const {
+  const Evidence before = target.evidence();
+  const bool was_sick = target.is_sick();
+  Finding& finding = target.finding;
+  target.failures = passed ? 0 : std::min(target.failures + 1, kFailuresThatSicken);
+  target.is_presumed = false;
+  target.is_proven |= passed;
+  target.has_answered_badly &= !passed;
+  finding.has_passed |= passed;
+  if (passed && !target.path.empty()) finding.passed_host = target.host->known_name();
+  if (const bool is_sick = target.is_sick(); is_sick != was_sick) {
+    spdlog::warn("the application of {} at {} is {}{}", finding.service, finding.application.to_string(),
+                 is_sick ? "failing its health check" : "healthy again",
+                 is_sick && target.checks.protocol() == Protocol::http2 ? " over HTTP/2" : "");
+  }
+  if (target.evidence() != before) on_change();
 }
 
 Task<std::optional<bool>> HealthChecks::check(Target& target) {
   CheckConnection& connection = target.checks;
-  if (!target.path.empty() && !co_await connection.take_permit()) co_return std::nullopt;
+  const bool counts = !target.path.empty() || target.is_passthrough;
+  if (counts && !co_await connection.take_permit()) co_return std::nullopt;
   if (!co_await connection.connect()) co_return false;
   target.finding.source = connection.stream().own_end().address;
   if (target.proxy_protocol) co_await connection.stream().send(local_proxy_header(), kCheckTimeout);
   if (target.path.empty()) co_return true;
   if (co_await connection.begin_request(check_request(target.path, *target.host)) != Io::done)
     co_return false;
-  const Io result = co_await connection.read_answer(Clock::now() + kCheckTimeout, false);
-  co_return target.host->judge(result == Io::done ? connection.answer().head().status : 0);
+  const bool is_answered = co_await connection.read_answer(Clock::now() + kCheckTimeout, false) == Io::done;
+  const std::optional<bool> passed = target.host->judge(is_answered ? connection.answer().head().status : 0);
+  target.has_answered_badly |= is_answered && passed == false;
+  co_return passed;
 }
 
 void HealthChecks::request_trial(const wire::BodyTrial& wanted) {
@@ -299,12 +284,24 @@ std::vector<std::string> HealthChecks::failed_trials() const {
 }
 
 std::vector<HealthChecks::Finding> HealthChecks::findings() const {
+  const auto evidence = [this](const Target& target) {
+    return context_.unconfirmed_requests.bars(target.finding.application) ? Evidence::none
+                                                                          : target.evidence();
+  };
+  std::map<std::string_view, Evidence> best;
+  for (const auto& target : targets_) {
+    Evidence& of_service = best[target->finding.service];
+    of_service = std::max({of_service, evidence(*target), Evidence::weak});
+  }
   std::vector<Finding> findings;
   findings.reserve(targets_.size());
   for (const auto& target : targets_) {
     Finding& finding = findings.emplace_back(target->finding);
+    finding.healthy = evidence(*target) == best[finding.service];
     finding.barred = context_.unconfirmed_requests.bars(finding.application);
-    finding.healthy &= !finding.barred;
+    finding.needs_https = target->host->needs_https();
+    finding.is_last_resort = target->is_sick() && !target->has_answered_badly && !finding.barred;
+    if (target->failures > 0 || target->is_proven) finding.is_failing = target->evidence() == Evidence::none;
   }
   return findings;
 }

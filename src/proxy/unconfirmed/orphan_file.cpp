@@ -1,6 +1,6 @@
 #include "proxy/unconfirmed/orphan_file.hpp"
 
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <fstream>
 
@@ -16,14 +16,13 @@ std::string boot_id() {
   return "boot-" + id;
 }
 
-bool write(const Path& file, const OrphanFile::Connections& connections) {
+std::string to_text(const OrphanFile::Connections& connections) {
   std::string lines = boot_id() + "\n";
   for (const auto& [connection, expiry] : connections) {
     lines += fmt::format("{} {} {}\n", connection.first.to_string(), connection.second.to_string(),
                          expiry.time_since_epoch() / 1ms);
   }
-  write_file(file, lines);
-  return true;
+  return lines;
 }
 
 }  // namespace
@@ -44,21 +43,15 @@ OrphanFile::Connections OrphanFile::read(const Path& file) {
 }
 
 OrphanFile::OrphanFile(Loop& loop, Path file)
-    : file_(std::move(file)), saved_(std::make_shared<Connections>(read(file_))), disk_(loop, 1) {}
+    : file_(loop, std::move(file)), saved_(std::make_shared<Connections>(read(file_.path()))) {}
 
 void OrphanFile::save(std::shared_ptr<const Connections> connections) {
   const auto is_alike = [](const auto& present, const auto& saved) {
     return present.first == saved.first && present.second < saved.second + kTimeSlack;
   };
-  if (is_saving_ || (!has_failed_ && std::ranges::equal(*connections, *saved_, is_alike))) return;
+  if (std::ranges::equal(*connections, *saved_, is_alike)) return;
   saved_ = std::move(connections);
-  is_saving_ = true;
-  disk_.run([file = file_, connections = saved_] { return write(file, *connections); },
-            [this](const Outcome<bool>& outcome) {
-              is_saving_ = false;
-              if (!outcome.value && !has_failed_) spdlog::warn("{}", outcome.error);
-              has_failed_ = !outcome.value;
-            });
+  file_.save(to_text(*saved_));
 }
 
 }  // namespace seawall::proxy

@@ -6,8 +6,7 @@
 #include <memory>
 
 #include "base/address.hpp"
-#include "base/files.hpp"
-#include "base/thread_pool.hpp"
+#include "base/state_file.hpp"
 
 namespace seawall::proxy {
 
@@ -23,15 +22,12 @@ class OrphanFile {
 
   OrphanFile(Loop& loop, Path file);
 
-  /// Does not wait for the disk. Call it often, since it does nothing while an earlier write is under way.
+  /// Does not wait for the disk.
   void save(std::shared_ptr<const Connections> connections);
 
  private:
-  Path file_;
+  StateFile file_;
   std::shared_ptr<const Connections> saved_;
-  bool is_saving_ = false;
-  bool has_failed_ = false;
-  ThreadPool disk_;
 };
 
 }  // namespace seawall::proxy

@@ -60,6 +60,13 @@ void Orphans::await(Connections connections) {
   if (!awaited_.empty()) next_look_.set(Clock::now() + kPeriod);
 }
 
+std::set<Endpoint> Orphans::applications() const {
+  std::set<Endpoint> all;
+  for (const auto& [connection, expiry] : awaited_) all.insert(connection.second);
+  for (const auto& [connection, far_end] : forgotten_) all.insert(connection.second);
+  return all;
+}
+
 void Orphans::foresee(const Connection& connection, std::weak_ptr<void> permit) {
   if (!files_.empty()) foreseen_[connection] = std::move(permit);
 }

@@ -37,6 +37,11 @@ class Orphans {
   void hold(std::shared_ptr<void> permit);
   [[nodiscard]] const std::vector<std::shared_ptr<void>>& held() const { return held_; }
 
+  /// Those at the far ends of the connections that it watches.
+  [[nodiscard]] std::set<Endpoint> applications() const;
+  /// Whether it holds permits for connections that it has not listed yet.
+  [[nodiscard]] bool has_yet_to_look() const { return awaits_all_; }
+
   /// Watches these too, which an earlier run has left.
   void await(Connections connections);
   void on_listing(Listener listener) { listener_ = std::move(listener); }

@@ -22,6 +22,10 @@ constexpr int kSecondsOfPatience = 3;
 constexpr Duration kRest = 500ms;
 constexpr Duration kNotableWait = 200ms;
 constexpr Duration kUntilShardsKnow = 300ms;
+/// For shards to send the requests that they had begun when an application was removed.
+constexpr Duration kAfterRemoval = 5s;
+/// A removed application that has taken no connection for so long is taken to be gone.
+constexpr Duration kLongestAbsence = 5min;
 
 bool was_ended_by_peer(int socket) {
   int error = 0;
@@ -55,6 +59,18 @@ class UnconfirmedRequests::Prober {
 
   void probe_soon() {
     if (!attempt_) next_probe_.set_no_later_than(std::max(Clock::now(), answered_ + kRest));
+  }
+
+  void set_listed(bool is_listed) {
+    removed_ = is_listed ? Instant::max() : std::min(removed_, Clock::now());
+  }
+
+  [[nodiscard]] bool is_listed() const { return removed_ == Instant::max(); }
+
+  /// `is_in_use` if requests whose permits are held elsewhere may lie unread there.
+  [[nodiscard]] bool is_finished(bool is_in_use, Instant now) const {
+    if (is_listed() || now - removed_ < kAfterRemoval) return false;
+    return (held_.empty() && !is_in_use && !doubts_previous_run()) || absent_for_ >= kLongestAbsence;
   }
 
   void set_last_read(Instant read) { request_read_ = read; }
@@ -109,6 +125,7 @@ class UnconfirmedRequests::Prober {
   // A probe that has arrived is never replaced, since the next might reach a process that is not frozen.
   void on_second_of_silence(Instant now) {
     patience_.set(now + 1s);
+    absent_for_ = is_connected_ ? 0s : absent_for_ + 1s;
     if (++silent_s_ < kSecondsOfPatience) return;
     if (now - request_read_ > 1s && !std::exchange(is_deaf_, true)) {
       deaf_since_ = now;
@@ -122,6 +139,7 @@ class UnconfirmedRequests::Prober {
     patience_.cancel();
     hang_up();
     answered_ = Clock::now();
+    absent_for_ = {};
     if (std::exchange(is_deaf_, false))
       spdlog::warn("the application at {} is reading again", application_.to_string());
     if (const std::optional<Instant> caught_up = std::exchange(last_answered_, began_)) {
@@ -132,6 +150,8 @@ class UnconfirmedRequests::Prober {
   }
 
   Endpoint application_;
+  Instant removed_ = Clock::now();
+  Duration absent_for_{};
   std::deque<Held> held_;
   Instant request_read_;
   Duration cooling_{};
@@ -151,7 +171,8 @@ class UnconfirmedRequests::Prober {
 };
 
 UnconfirmedRequests::UnconfirmedRequests(Loop& loop, const wire::Setup& setup, Duration cooling,
-                                         std::optional<Path> record, const std::vector<Path>& orphans)
+                                         std::optional<Path> record, const std::vector<Path>& orphans,
+                                         const std::vector<Endpoint>& watched)
     : loop_(loop),
       record_(std::move(record)),
       orphans_(loop, [this](const Endpoint& peer) { return probers_.contains(peer); }, orphans) {
@@ -159,6 +180,8 @@ UnconfirmedRequests::UnconfirmedRequests(Loop& loop, const wire::Setup& setup, D
   size_t count = 0;
   for (std::string application; lines >> application >> count;)
     left_unread_[Endpoint::parse(application).value_or(Endpoint())] = count;
+  for (const Endpoint& application : watched) watch(application);
+  for (const Endpoint& application : orphans_.applications()) watch(application);
   reconfigure(setup);
   for (const auto& [application, prober] : probers_) prober->doubt_previous_run(cooling);
 }
@@ -166,16 +189,19 @@ UnconfirmedRequests::UnconfirmedRequests(Loop& loop, const wire::Setup& setup, D
 UnconfirmedRequests::~UnconfirmedRequests() = default;
 
 void UnconfirmedRequests::reconfigure(const wire::Setup& setup) {
-  auto before = std::exchange(probers_, {});
+  std::set<Endpoint> listed;
   for (const wire::Service& service : setup.services()) {
     if (service.has_passthrough()) continue;  // a probe expects an HTTP server
-    for (const std::string& text : service.applications()) {
-      const Endpoint application = Endpoint::parse(text).value();
-      probers_.insert(before.extract(application));
-      if (auto& prober = probers_[application]; !prober)
-        prober = std::make_unique<Prober>(loop_, application);
-    }
+    for (const std::string& text : service.applications()) listed.insert(Endpoint::parse(text).value());
   }
+  for (const Endpoint& application : listed) watch(application);
+  for (const auto& [application, prober] : probers_) prober->set_listed(listed.contains(application));
+}
+
+UnconfirmedRequests::Prober& UnconfirmedRequests::watch(const Endpoint& application) {
+  std::unique_ptr<Prober>& prober = probers_[application];
+  if (!prober) prober = std::make_unique<Prober>(loop_, application);
+  return *prober;
 }
 
 UnconfirmedRequests::Prober* UnconfirmedRequests::find(const Endpoint& application) const {
@@ -184,7 +210,7 @@ UnconfirmedRequests::Prober* UnconfirmedRequests::find(const Endpoint& applicati
 }
 
 void UnconfirmedRequests::hold(SharedPermit permit, const Endpoint& application) {
-  if (Prober* prober = find(application)) prober->hold(std::move(permit));
+  watch(application).hold(std::move(permit));
 }
 
 void UnconfirmedRequests::hold_orphaned(const SharedPermit& permit,
@@ -214,6 +240,7 @@ void UnconfirmedRequests::trust_previous_run() {
 void UnconfirmedRequests::inherit_from_earlier_boot(const std::vector<SharedPermit>& permits,
                                                     Orphans::Connections connections) {
   orphans_.await(std::move(connections));
+  for (const Endpoint& application : orphans_.applications()) watch(application);
   const std::set<SharedPermit> held(orphans_.held().begin(), orphans_.held().end());
   for (const SharedPermit& permit : permits) {
     if (!held.contains(permit)) orphans_.hold(permit);
@@ -222,6 +249,15 @@ void UnconfirmedRequests::inherit_from_earlier_boot(const std::vector<SharedPerm
 }
 
 void UnconfirmedRequests::review(const std::function<Traffic(const Endpoint&)>& traffic_at) {
+  const std::set<Endpoint> with_orphans = orphans_.applications();
+  std::erase_if(probers_, [&](const auto& entry) {
+    const auto& [application, prober] = entry;
+    if (prober->is_listed()) return false;
+    const bool has_orphans = with_orphans.contains(application);
+    if (has_orphans) prober->probe_soon();  // to notice if its host is gone
+    return prober->is_finished(
+        has_orphans || orphans_.has_yet_to_look() || traffic_at(application).unread > 0, Clock::now());
+  });
   std::string lines;
   on_record_.clear();
   for (const auto& [application, prober] : probers_) {
@@ -256,6 +292,13 @@ bool UnconfirmedRequests::bars(const Endpoint& application) const {
          (prober->is_deaf() || prober->doubts_previous_run() || on_record_.contains(application));
 }
 
+std::vector<Endpoint> UnconfirmedRequests::watched() const {
+  std::vector<Endpoint> applications;
+  applications.reserve(probers_.size());
+  for (const auto& [application, prober] : probers_) applications.push_back(application);
+  return applications;
+}
+
 std::vector<Endpoint> UnconfirmedRequests::backlogged() const {
   std::vector<Endpoint> applications;
   for (const auto& [application, prober] : probers_) {
@@ -266,7 +309,8 @@ std::vector<Endpoint> UnconfirmedRequests::backlogged() const {
 
 bool UnconfirmedRequests::doubts_previous_run() const {
   return std::ranges::any_of(probers_, [&](const auto& entry) {
-    return entry.second->doubts_previous_run() && !left_unread_.contains(entry.first);
+    return entry.second->is_listed() && entry.second->doubts_previous_run() &&
+           !left_unread_.contains(entry.first);
   });
 }
 

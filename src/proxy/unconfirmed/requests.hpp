@@ -35,12 +35,13 @@ class UnconfirmedRequests {
 
   /// Each application is barred until it has caught up with what it was sent before, and `cooling` has
   /// passed. `record` is a file that a reboot removes, where each run tells the next of barred applications.
-  /// `orphans` are the files for Orphans.
+  /// `orphans` are the files for Orphans, and `watched` is what the previous run's watched() gave.
   UnconfirmedRequests(Loop& loop, const wire::Setup& setup, Duration cooling, std::optional<Path> record = {},
-                      const std::vector<Path>& orphans = {});
+                      const std::vector<Path>& orphans = {}, const std::vector<Endpoint>& watched = {});
   ~UnconfirmedRequests();
 
-  /// Lets go of what is held for applications that have been removed.
+  /// An application that has been removed is watched for as long as requests may lie unread there, unless its
+  /// host takes no connection for minutes.
   void reconfigure(const wire::Setup& setup);
 
   /// Keeps a permit until that application has caught up.
@@ -68,6 +69,8 @@ class UnconfirmedRequests {
 
   /// Whether nothing may be sent to it: after the start, and while it leaves a probe unanswered for long.
   [[nodiscard]] bool bars(const Endpoint& application) const;
+  /// Those at which requests may lie unread, now or soon.
+  [[nodiscard]] std::vector<Endpoint> watched() const;
   /// Those that have a probe and leave it waiting, and so other new connections too.
   [[nodiscard]] std::vector<Endpoint> backlogged() const;
   /// Whether the previous run's requests may still take up more of this gateway's share than is held.
@@ -77,6 +80,7 @@ class UnconfirmedRequests {
   class Prober;
 
   [[nodiscard]] Prober* find(const Endpoint& application) const;
+  Prober& watch(const Endpoint& application);
 
   void write_record(const std::string& lines);
 
