@@ -1,0 +1,9 @@
+# A payment lost its response after 100 interim responses
+
+**Found by** a model tester. An application sent `102 Processing` 120 times, and then 200. The client got 502 `outcome_unknown`. A response with 33 KB of headers also got 502.
+
+**Cause.** The relay bounds the number of interim responses, and gives up the final one too.
+
+**Fix.** It is not fixed yet.
+
+**Test.** `test_a_payment_keeps_its_response_after_many_interim_ones` in `tests/faults/test_needlessly_lost_outcomes.py` is expected to fail.

@@ -1,0 +1,9 @@
+# A site's restart withdrew its Flowspec rules, and cut a graceful shutdown short
+
+**Found by** a model tester. The router had the route and no rule for about a second. A route with `graceful_shutdown_s = 20` went after about 2.5 s.
+
+**Cause.** The successor inherits only the wanted announcements. It rewrites BIRD's config before the leader has repeated the filters, and without the farewells.
+
+**Fix.** It is not fixed yet.
+
+**Test.** `test_a_restart_keeps_the_flowspec_rules_at_the_neighbour` and `test_a_restart_does_not_cut_a_graceful_shutdown_short` in `tests/faults/test_restart_gaps.py` are expected to fail.

@@ -1,0 +1,9 @@
+# `renew-certificate` reported success with a certificate for other names
+
+**Found by** a model tester. After `--domains shop.example` was added, the script handed out the old certificate, which lacked that name.
+
+**Cause.** `is_due` looks only at the dates.
+
+**Fix.** It is not fixed yet.
+
+**Test.** `test_renew_certificate_hands_out_a_certificate_for_the_names_that_it_was_given` in `tests/faults/test_false_successes.py` is expected to fail.

@@ -1,0 +1,9 @@
+# Session tickets stopped resuming after a restart or a second reload
+
+**Found by** a model tester. A ticket that was seconds old needed a full handshake. The promise is two hours.
+
+**Cause.** Each reload makes a new key, and only one former key is kept. A restart hands over none.
+
+**Fix.** It is not fixed yet.
+
+**Test.** `test_a_ticket_resumes_after_two_reloads_and_after_a_restart` in `tests/faults/test_restart_gaps.py` is expected to fail.

@@ -1,0 +1,35 @@
+"""Harmless gRPC streams meet limits that are meant for uploads and floods."""
+import queue
+
+import pytest
+
+from rig.frames import DATA, END_STREAM, ENHANCE_YOUR_CALM, FrameClient, call_head, frame, grpc_message
+from rig.http2 import GRPC_SERVER, channel, http2_mesh, outcome
+from rig.open_bug import excused_if
+from rig.shell import require
+
+
+@pytest.mark.open_bug("a two-way stream counts as an upload for as long as it is open")
+def test_idle_grpc_streams_are_not_counted_as_uploads():
+    http2_mesh(GRPC_SERVER, cap=100)
+    echo, streams, greetings = channel().stream_stream("/Payments/Echo"), [], []
+    for _ in range(11):
+        messages = queue.Queue()
+        messages.put(b"hello")
+        streams.append(echo(iter(messages.get, None), timeout=60))
+        greetings.append(outcome(lambda: next(streams[-1])))
+    with excused_if(greetings == [b"hello"] * 10 + ["UNAVAILABLE gateway_busy"]):
+        assert greetings == [b"hello"] * 11
+
+
+@pytest.mark.open_bug("small DATA frames for a stream that has just ended count as a flood")
+def test_records_on_their_way_to_a_rejected_upload_are_no_flood():
+    """As grpc-go does, the client gives each record a frame. It stays within the stream's window."""
+    client = FrameClient(http2_mesh(GRPC_SERVER))
+    client.send(call_head(1, "/Payments/Upload") + frame(DATA, 0, 1, grpc_message(b"bad")))
+    require(client.read_until(lambda: 1 in client.ended), "the upload was not rejected")
+    client.send(frame(DATA, 0, 1, grpc_message(b"entry")) * 6000)
+    client.send(call_head(3, "/Payments/Pay") + frame(DATA, END_STREAM, 3, grpc_message(b"500")))
+    client.read_until(lambda: 3 in client.ended)
+    with excused_if(client.goaway == ENHANCE_YOUR_CALM):
+        assert (client.goaway, client.bodies.get(3)) == (None, grpc_message(b"paid"))

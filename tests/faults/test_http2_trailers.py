@@ -1,0 +1,54 @@
+"""Trailers pass between HTTP/2 peers, and are the same in both versions of HTTP."""
+import pytest
+
+from rig.http2 import node, node_mesh, ran
+from rig.network import SERVICE
+from rig.open_bug import excused_if
+from rig.shell import require, until
+
+SERVER = """
+require('http2').createServer((request, answer) => request.resume().on('end', () => {
+  require('fs').appendFileSync('ran', request.headers['idempotency-key'] + '\\n');
+  if (request.url == '/length') answer.setHeader('content-length', 4);
+  answer.setHeader('x-got', request.trailers['x-checksum'] ?? 'none');
+  answer.addTrailers({'x-result': 'declined'});
+  answer.end('done');
+})).listen(process.argv[2]);
+"""
+
+# Prints the trailers that the server and the client saw.
+CLIENT = """
+const [origin, path, size, states] = process.argv.slice(2), session = require('http2').connect(origin), seen = ['failed', 'none'];
+const stream = session.request({':method': 'POST', ':path': path, trailer: 'x-checksum', ...(states ? {'content-length': size} : {})},
+                               {waitForTrailers: true});
+stream.on('wantTrailers', () => stream.sendTrailers({'x-checksum': 'abc'})).on('response', head => seen[0] = head['x-got'])
+  .on('trailers', trailers => seen[1] = trailers['x-result']).on('close', () => { console.log(...seen); session.close(); })
+  .resume().end(Buffer.alloc(+size, 97));
+"""
+
+RETRY = """
+const session = require('http2').connect(process.argv[2]);
+const stream = session.request({':method': 'POST', ':path': '/pay', 'idempotency-key': 'pay', authorization: 'Bearer 1'}, {waitForTrailers: true});
+stream.on('wantTrailers', () => stream.sendTrailers({'x-checksum': 'abc'})).on('close', () => session.close())
+  .on('response', head => console.log(`${head[':status']} ${head['seawall-status'] ?? head['idempotent-replayed']}`)).resume().end('pay');
+"""
+
+
+@pytest.mark.open_bug("a message with a length has no room for trailers inside the gateway")
+def test_messages_with_a_length_keep_their_trailers():
+    node_mesh(SERVER)
+    download, upload = node(CLIENT, "/length", 10), node(CLIENT, "/pay", 2_000_000, "states")
+    with excused_if((download, upload) == ("abc none", "none declined")):
+        assert download == upload == "abc declined"
+
+
+@pytest.mark.open_bug("the digest of the trailers includes the case of their names")
+def test_a_payment_with_a_trailer_is_replayed_over_the_other_version():
+    sock = node_mesh(SERVER).client().connect()
+    sock.sendall(f"POST /pay HTTP/1.1\r\nHost: {SERVICE}\r\nIdempotency-Key: pay\r\nAuthorization: Bearer 1\r\n"
+                 "Transfer-Encoding: chunked\r\n\r\n3\r\npay\r\n0\r\nX-Checksum: abc\r\n\r\n".encode())
+    require(sock.recv(65536).startswith(b"HTTP/1.1 200"), "the payment failed")
+    retry = until(lambda: (said := node(RETRY)) != "409 key_running" and said, 10)
+    with excused_if(retry == "422 key_mismatch"):
+        assert retry == "200 true"
+    assert ran().count("pay") == 1

@@ -1,0 +1,60 @@
+"""A `limit` rule passes no more than its number in each period."""
+import time
+
+import pytest
+
+from rig.mesh import Mesh
+from rig.open_bug import excused_if
+from rig.shell import now, require, until
+
+
+def start(period, origins=None):
+    mesh = Mesh(origins).up()
+    mesh.must(f"rules add limit 10 requests path /refund per account every {period}")
+    mesh.must("rules add drop requests path /marker")
+    require(until(lambda: mesh.client_of("a1").ask_once("/marker").status == 403, 20), "the rules did not reach the gateway")
+    time.sleep(1)  # for its other shards and its counters
+    return mesh
+
+
+def refund(client):
+    time.sleep(0.1)
+    return client.ask("/refund", headers={"Authorization": "Bearer one"}).status == 200
+
+
+@pytest.mark.open_bug("a limit's meters are neither handed over nor sent to a gateway that starts")
+def test_a_daily_limit_outlasts_the_restart_of_one_gateway():
+    def spend():
+        client = mesh.client_of("a1")
+        return sum(refund(client) for _ in range(15))
+    mesh = start("1d", {"a": ["a1"], "b": ["b1"], "c": ["c1"]})
+    require(spend() == 10, "the limit does not work")
+    mesh.must("restart a1")
+    mesh.await_service()
+    more = spend()
+    with excused_if(more <= 10):
+        assert more == 0
+
+
+@pytest.mark.open_bug("a limit starts with its whole number, and earns that again during the period")
+def test_a_limit_passes_no_more_than_its_number_in_one_period():
+    client, passed = start("10s").client(), 0
+    end = now() + 9
+    while now() < end:
+        passed += refund(client) and now() < end
+    with excused_if(passed < 20):
+        assert passed <= 10
+
+
+@pytest.mark.open_bug("a rule's refusals are counted with those for want of room")
+def test_a_limit_rule_does_not_feed_the_alert_for_full_origins():
+    def counted(outcome=""):
+        return sum(value for name, value in mesh.metrics("a1").items() if name.startswith("service_requests_total") and outcome in name)
+    mesh = start("1d")
+    client = mesh.client()
+    total, before = counted(), counted('outcome="refused"')  # the series of SeawallOriginsRefusing
+    require(sum(refund(client) for _ in range(15)) == 10, "the limit does not work")
+    require(until(lambda: counted() >= total + 15, 20), "the requests were not counted")
+    refused = counted('outcome="refused"') - before
+    with excused_if(refused <= 6):  # with the marker's
+        assert refused == 0

@@ -1,0 +1,61 @@
+"""A listed partner is served, whatever was restarted or banned before."""
+import time
+
+import pytest
+
+from rig.client import tally
+from rig.mesh import Mesh
+from rig.open_bug import excused_if
+from rig.shell import background, paced, require, together, until
+
+PARTNER = "100.64.9.9"
+PARTNERS = f'[gateway]\npartners = ["{PARTNER}/32"]\n'
+
+
+def start_crowd(mesh, rate):
+    """Each request comes from a new address. Returns the growing list of their answers."""
+    answers = []
+    background(paced, rate, 90, lambda _: answers.append(mesh.ask(timeout=4)))
+    return answers
+
+
+@pytest.mark.open_bug("only the queue for the cap's permits ranks requests")
+def test_a_partner_goes_first_at_a_services_limit():
+    mesh = Mesh(extra=PARTNERS + "[gateway.service.payments]\nmax_rps = 10\n").up()
+    partner = mesh.client(PARTNER)
+    require(partner.ask().status == 200, "the partner was not served before the crowd came")
+    crowd = start_crowd(mesh, 50)
+    require(until(lambda: any(answer.status != 200 for answer in crowd), 30), "the limit refuses nobody")
+    statuses = [time.sleep(0.23) or partner.ask().status for _ in range(20)]
+    with excused_if(set(statuses) <= {200, 503}):
+        assert statuses.count(200) >= 15
+
+
+@pytest.mark.open_bug("gateways tell a site their partners every 10 s, and not when it connects")
+def test_a_partner_gets_new_connections_after_a_sites_restart():
+    def visit(_=None):
+        return mesh.client(PARTNER).ask_once(timeout=30)
+    mesh = Mesh(cap=20, extra=PARTNERS).up()
+    crowd = start_crowd(mesh, 60)
+    require(until(lambda: any(answer.failure == "refused" for answer in crowd), 30), "the door stayed open")
+    require(until(lambda: "refused" not in tally(paced(4, 2, visit)), 30), "the partner was refused before the restart")
+    mesh.must("restart s1")
+    refused = [turn for turn, answer in enumerate(paced(4, 14, visit)) if answer.failure == "refused"]
+    with excused_if(max(refused, default=0) < 4 * 13):
+        assert len(refused) == 0
+
+
+@pytest.mark.open_bug("only the making of a ban looks at `partners`")
+def test_a_banned_merchant_is_served_once_it_is_a_partner():
+    def flood(client):
+        until(lambda: client.ask(timeout=2).failure and "banning" in mesh.log("a1"), 60, 0)
+    mesh = Mesh(cap=20).up()
+    together(flood, [mesh.client(PARTNER) for _ in range(40)])
+    require(until(lambda: f"drop {PARTNER}" in mesh.must("rules list --list abusers"), 20), "it was not banned")
+    mesh.extra = PARTNERS
+    mesh.init()
+    mesh.reload()
+    require(until(lambda: mesh.ask().status == 200, 30, 1), "others are refused too")
+    is_served = until(lambda: mesh.client(PARTNER).ask_once(timeout=2).status == 200, 8, 1)
+    with excused_if(f"drop {PARTNER}" in mesh.must("rules list --list abusers")):
+        assert is_served
