@@ -4,7 +4,9 @@
 
 **Cause.** A pin is kept under `SITE/NEIGHBOUR`, and `read_overrides` (`src/steering/state.cpp`) sets one with an unknown name aside.
 
-**Fix.** The leader stores the addresses of each site and link, and moves pins, drains and the plan to the name that has those addresses now (`steering/renames.hpp`). A site that reloads before the leader gives the new name the old one's action.
+**Fix.** The leader stores the addresses of each site and link, and moves pins, drains and the plan to the name that has those addresses now (`steering/renames.hpp`). A site that reloads before the leader obeys the orders for the old name meanwhile.
+
+**Failed try.** The site at first copied the old name's action once. An existing test showed that an undrain then missed the link.
 
 **Cost.** An edit that changes both the name and all addresses is a new neighbour. So is a rename before a leader of this release has stored the addresses once.
 

@@ -22,10 +22,16 @@ bool is_drained(const wire::Orders& orders, const config::MeshConfig& config) {
          std::ranges::count(config.gateways(), orders.awaited_gateway(), &config::Gateway::name) == 0;
 }
 
+/// A renamed neighbour goes by its old name until the leader knows the new one.
+std::string name_in(const wire::Orders& orders, const config::Neighbour& neighbour) {
+  const auto found = orders.neighbours().find(ends_of(neighbour));
+  return found == orders.neighbours().end() ? neighbour.name : found->second;
+}
+
 /// While the site is not drained.
-ExportAction action_for(const wire::Orders& orders, const std::string& neighbour) {
+ExportAction action_for(const wire::Orders& orders, const config::Neighbour& neighbour) {
   for (const auto* actions : {&orders.actions(), &orders.kept()}) {
-    if (const auto found = actions->find(neighbour); found != actions->end())
+    if (const auto found = actions->find(name_in(orders, neighbour)); found != actions->end())
       return static_cast<ExportAction>(found->second);
   }
   return ExportAction::announce;
@@ -98,7 +104,6 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherite
     loads_.assign(self().neighbours.size(), {});
     sampled_.clear();
     listen_for_sflow();
-    note_neighbours();
     obey();
   });
   publish();
@@ -134,7 +139,6 @@ void SiteEnd::load_orders() {
   } catch (const std::exception& error) {
     return spdlog::warn("ignoring {}: {}", orders_file_.path().string(), error.what());
   }
-  note_neighbours();
   obey();
 }
 
@@ -174,27 +178,18 @@ bool SiteEnd::take_orders(wire::Orders orders) {
   const bool is_news = is_newer(orders, orders_);
   orders.clear_filters();
   for (const config::Neighbour& neighbour : self().neighbours) {
-    if (orders.names_every_link() && !orders.actions().contains(neighbour.name))
-      (*orders.mutable_kept())[neighbour.name] =
-          static_cast<std::uint32_t>(action_for(orders_, neighbour.name));
+    const std::string name =
+        orders.actions().contains(neighbour.name) ? neighbour.name : name_in(orders_, neighbour);
+    (*orders.mutable_neighbours())[ends_of(neighbour)] = name;
+    if (orders.names_every_link() && !orders.actions().contains(name))
+      (*orders.mutable_kept())[name] = static_cast<std::uint32_t>(action_for(orders_, neighbour));
   }
   orders_ = std::move(orders);
   inherited_.clear();
-  note_neighbours();
   obey();
   if (changed) spdlog::info("steering: obeying orders {}", orders_.generation());
   if (is_news) save_orders();
   return true;
-}
-
-void SiteEnd::note_neighbours() {
-  const wire::Orders before = orders_;
-  for (const config::Neighbour& neighbour : self().neighbours) {
-    const std::string former =
-        std::exchange((*orders_.mutable_neighbours())[ends_of(neighbour)], neighbour.name);
-    if (!former.empty() && former != neighbour.name)
-      (*orders_.mutable_kept())[neighbour.name] = static_cast<std::uint32_t>(action_for(before, former));
-  }
 }
 
 void SiteEnd::save_orders() {
@@ -211,7 +206,7 @@ void SiteEnd::obey() {
   announce::Announcements announcements = inherited_;
   const bool drained = is_machine_drained() || is_drained(orders_, node_.config());
   for (const config::Neighbour& neighbour : self().neighbours) {
-    const ExportAction action = drained ? ExportAction::withdraw : action_for(orders_, neighbour.name);
+    const ExportAction action = drained ? ExportAction::withdraw : action_for(orders_, neighbour);
     announcements.try_emplace(neighbour.name,
                               action == ExportAction::withdraw
                                   ? announce::Announcement{.announced = false}
@@ -315,7 +310,7 @@ void SiteEnd::publish() {
     for (size_t index = 0; index < loads_.size(); ++index) {
       const std::string& name = self().neighbours[index].name;
       links.push_back({{"neighbour", name},
-                       {"lever", to_string(action_for(orders_, name))},
+                       {"lever", to_string(action_for(orders_, self().neighbours[index]))},
                        {"offered_gbps", loads_[index].bits_per_s / 1e9},
                        {"offered_mpps", loads_[index].packets_per_s / 1e6},
                        {"sflow", meter_.hears(index, Clock::now())}});

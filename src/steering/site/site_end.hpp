@@ -63,8 +63,6 @@ class SiteEnd {
   [[nodiscard]] bool is_machine_drained() const;
   void tell_siblings(config::NodeId gateway);
   void tick(Instant now);
-  /// Gives a renamed neighbour its old name's action, until the leader knows the new one.
-  void note_neighbours();
   void save_orders();
   void obey();
   void listen_for_sflow();
