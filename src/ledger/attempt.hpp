@@ -4,6 +4,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "base/tagged.hpp"
+#include "base/time.hpp"
 #include "ledger/keys/key.hpp"
 
 namespace seawall::ledger {
@@ -34,6 +35,9 @@ enum class Request : std::uint8_t {
 
 /// Added to an attempt's number for an outcome that is put in its place. No run makes so many.
 constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
+
+/// How often an owner renews the claim of a running request. The shortest retention is five times that.
+constexpr Duration kRenewalPeriod = 1min;
 
 /// One gateway's try at sending one keyed request. These very bytes are stored and sent. Its blob is the
 /// encrypted answer once it is answered, and while it is open, an encrypted note of which request it is.

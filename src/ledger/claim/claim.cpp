@@ -3,17 +3,29 @@
 #include "ledger/claim/claimant.hpp"
 
 namespace seawall::ledger {
+namespace {
+
+/// Whether a proxy, a limiter or a login may have given it, with no look at the key. 499 is a cancellation.
+bool is_inconclusive(int status) {
+  constexpr std::array kTurnedAway{401, 403, 407, 408, 421, 423, 425, 429};
+  return status >= 499 || std::ranges::count(kTurnedAway, status) > 0;
+}
+
+}  // namespace
 
 class Claim::Holder {
  public:
   Holder(std::weak_ptr<Claimant> claimant, Ticket ticket)
-      : claimant_(std::move(claimant)), ticket_(std::move(ticket)) {}
+      : claimant_(std::move(claimant)), ticket_(std::move(ticket)) {
+    if (const auto live = claimant_.lock()) live->renewals().add(renewal_, ticket_);
+  }
   Holder(const Holder&) = delete;
   Holder& operator=(const Holder&) = delete;
   ~Holder() { settle(sent ? State::lost : State::released); }
 
   /// Only the first call has any effect.
   void settle(State state, std::string_view answer = {}) {
+    renewal_.unlink();
     if (const auto claimant = std::exchange(claimant_, {}).lock()) claimant->settle(ticket_, state, answer);
     if (twin) twin->settle(state, answer);
   }
@@ -34,12 +46,12 @@ class Claim::Holder {
     return ticket_.attempt.request == Request::repeat || (twin && twin->is_repeat());
   }
 
-  /// A 409 to the repeat of a lost request says that the first is still running, and a 5xx may not be the
-  /// application's. Neither tells what became of the first, so its key stays lost.
+  /// A 409 to the repeat of a lost request says that the first is still running. Like an inconclusive
+  /// status, it does not tell what became of the first, so its key stays lost.
   [[nodiscard]] State state_after(int status, std::optional<std::string_view> answer) const {
     if (is_repeat()) {
       if (status == 409) return State::released;
-      if (status >= 500) return State::lost;
+      if (is_inconclusive(status)) return State::lost;
     }
     return answer && answer->size() <= kMaxAnswerBytes ? State::answered : State::done;
   }
@@ -50,6 +62,7 @@ class Claim::Holder {
  private:
   std::weak_ptr<Claimant> claimant_;
   Ticket ticket_;
+  Renewals::Entry renewal_;
 };
 
 Claim::Claim(std::weak_ptr<Claimant> claimant, Ticket ticket)

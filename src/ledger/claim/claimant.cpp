@@ -331,6 +331,14 @@ void Claimant::settle(const Ticket& ticket, State state, std::string_view answer
   flush_.request();
 }
 
+void Claimant::renew_claims() {
+  renewals_.tick([this](const Ticket& ticket) {
+    owner_.renew(ticket.attempt);
+    for (const Attempt& redirect : ticket.redirects) owner_.settle({redirect}, State::done);
+    flush_.request();
+  });
+}
+
 std::optional<std::string> Claimant::running_at(const Attempts& attempts) const {
   for (const Attempt& attempt : attempts) {
     const auto owner =

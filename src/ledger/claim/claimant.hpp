@@ -7,6 +7,7 @@
 #include "ledger/claim/claim.hpp"
 #include "ledger/claim/inquiries.hpp"
 #include "ledger/claim/leftovers.hpp"
+#include "ledger/claim/renewals.hpp"
 #include "ledger/claim/slack.hpp"
 #include "ledger/claim/unsent.hpp"
 #include "ledger/claim/verdict.hpp"
@@ -58,6 +59,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void flush_soon() { flush_.request(); }
 
   Owner& owner() { return owner_; }
+  Renewals& renewals() { return renewals_; }
   KeyEditions& editions() { return editions_; }
   LiveOwners& live_owners() { return live_owners_; }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
@@ -100,6 +102,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void seek_evidence(const KeyedRequest& request);
   [[nodiscard]] bool reaches_most_seats() const;
+  void renew_claims();
   void survey_slack();
   bool may_send(NodeId voter);
 
@@ -121,6 +124,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Batcher flush_;
   Slack slack_;
   Timer held_batches_{loop_, [this](Instant) { owner_.flush(); }};
+  Renewals renewals_;
+  Ticker renewal_ticker_{loop_, kRenewalPeriod, [this](Instant) { renew_claims(); }};
 
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   Duration claim_time_{};

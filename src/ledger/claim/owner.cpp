@@ -218,6 +218,13 @@ void Owner::settle(const Ticket& ticket, State state, std::string_view answer) {
   }
 }
 
+void Owner::renew(Attempt claim) {
+  claim.request = Request::update;
+  for (const NodeId voter : layout_.voters(range_of(claim.key))) {
+    if (usable(voter)) tell(voter, claim, {});
+  }
+}
+
 void Owner::copy_updates(std::function<void(const Item&)> copy) {
   copy_ = std::move(copy);
   std::set<std::tuple<std::uint64_t, std::uint64_t, State>> copied;

@@ -76,6 +76,8 @@ class Owner {
   void read_back(const Attempt& attempt, std::function<void(bool is_stored)> on_read, Instant now);
   /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
+  /// Starts the retention of a claim anew, at the voters within reach.
+  void renew(Attempt claim);
   /// Gives `copy` each update that some voter has yet to store, now and from now on.
   void copy_updates(std::function<void(const Item&)> copy);
 

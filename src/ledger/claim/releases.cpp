@@ -14,7 +14,7 @@ void Releases::confirm(NodeId voter, std::string_view updates, const Layout& lay
   while (const auto update = take_item(updates)) {
     const Attempt& attempt = update->attempt;
     const auto found = awaited_.find(attempt.number);
-    if (found == awaited_.end() || attempt.owner_run != owner_run_) continue;
+    if (found == awaited_.end() || attempt.owner_run != owner_run_ || attempt.holds_key()) continue;
     Release& release = found->second;
     release.confirmed.push_back(voter);
     const auto has_it = [&](NodeId one) { return std::ranges::count(release.confirmed, one) > 0; };

@@ -23,6 +23,13 @@ std::uint64_t in_ms(Duration span) {
   return span / 1ms;
 }
 
+/// An owner renews a running claim, and the redirects that lead to it, by sending them again. A copy that is
+/// only a little younger is no news, or voters would pass it round for ever.
+bool renews(const Attempt& copy, const Attempt& known) {
+  return copy.state == known.state && copy.time_s - known.time_s >= kRenewalPeriod / 2s &&
+         (known.state == State::claimed || (known.state == State::done && known.is_supplied()));
+}
+
 }  // namespace
 
 Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant now, const Mark& earlier,
@@ -131,7 +138,10 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   auto* known = std::ranges::find_if(attempts, [&](const Attempt& one) { return one.is_same(attempt); });
   const bool had_answer = known != attempts.end() && known->state == State::answered;
   const bool lacked_note = known != attempts.end() && known->is_open() && known->blob == storage::kNoBlob;
+  const bool is_renewed = known != attempts.end() && renews(stored, *known);
+  if (is_renewed) known->time_s = stored.time_s;
   Attempt* changed = merge_attempt(attempts, stored, via);
+  if (is_renewed) changed = known;
   if (changed == nullptr && lacked_note && attempt.is_open() && !blob.empty()) changed = known;
   if (changed == nullptr) return;
 
