@@ -1,11 +1,10 @@
 """An application may accept an upload at once, and read it afterwards."""
+import http.client
 from pathlib import Path
 
-import pytest
-
+from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.network import SERVICE
-from rig.open_bug import excused_if
 from rig.shell import require, sh, spawn, until
 
 SIZE = 3_000_000
@@ -28,7 +27,6 @@ def upload(address, name, host=None):
     return int(until(lambda: Path(name).exists() and Path(name).read_text(), 10))
 
 
-@pytest.mark.open_bug("an early acceptance gets Connection: close, at which curl stops sending")
 def test_curl_sends_all_of_an_upload_that_was_accepted_early():
     mesh = Mesh(own_applications=True)
     Path("server.js").write_text(SERVER)
@@ -37,5 +35,22 @@ def test_curl_sends_all_of_an_upload_that_was_accepted_early():
     mesh.up()
     require(upload(f"{mesh.address['app-a']}:8080", "batch-1") == SIZE, "the upload is cut without the mesh too")
     size = upload(SERVICE, "batch-2", "client")
-    with excused_if(size >= 256 << 10):
-        assert size == SIZE
+    assert size == SIZE
+
+
+def test_the_rest_of_an_upload_whose_server_accepted_and_left_is_never_taken_for_requests():
+    mesh = Mesh().up()
+
+    def accept_and_leave(request):
+        request.has_read_body = True
+        request.answer(202, b"accepted")
+        request.hang_up()
+    mesh.handle_with(accept_and_leave)
+    start, rest = b"." * 300_000, request_bytes(key="inner") * 50_000
+    connection = mesh.client().connect()
+    connection.sendall(request_bytes(key="batch", body=start + rest)[:-len(rest)])
+    response = http.client.HTTPResponse(connection)
+    response.begin()
+    require(response.read() == b"accepted", "it was not accepted")
+    connection.sendall(rest)
+    assert (connection.recv(100), mesh.runs("inner")) == (b"", 0)

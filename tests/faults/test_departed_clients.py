@@ -2,13 +2,10 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from payouts import http2_mesh, pay_out, ran
 from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.network import drop
-from rig.open_bug import excused_if
 from rig.shell import require, spawn, until
 
 NGINX = """
@@ -31,7 +28,6 @@ require('http').createServer((request, answer) => request.resume().on('end', () 
 """
 
 
-@pytest.mark.open_bug("a response is read for only application_timeout_s more once its client has left")
 def test_a_keyed_call_that_reports_its_progress_finishes_after_its_clients_deadline():
     http2_mesh(settings="application_timeout_s = 3")
     pay_out(16, 0.5, timeout=1.5)
@@ -39,23 +35,19 @@ def test_a_keyed_call_that_reports_its_progress_finishes_after_its_clients_deadl
     until(lambda: ran("paid") == 16, 15)
     time.sleep(1)
     repeat = pay_out(16, 0.5)
-    with excused_if(repeat == "key_outcome_lost"):
-        assert (ran("paid"), repeat) == (16, 16)
+    assert (ran("paid"), repeat) == (16, 16)
     assert ran("began") == 1
 
 
-@pytest.mark.open_bug("a response without a client is cut off at 1 MiB, and its key counts as answered")
 def test_a_keyed_call_with_a_long_report_finishes_after_its_clients_deadline():
     http2_mesh()
     pay_out(40, 0.15, 50_000, timeout=1.5)
     require(ran("began"), "the call did not arrive")
     until(lambda: ran("paid") == 40, 15)
-    with excused_if(ran("paid") > 20):
-        assert ran("paid") == 40
+    assert ran("paid") == 40
     assert (pay_out(40, 0.15, 50_000), ran("began")) == ("key_answer_withheld", 1)
 
 
-@pytest.mark.open_bug("a response that is to be stored is read only as fast as its client takes it")
 def test_a_response_is_stored_although_its_clients_network_has_died():
     mesh = Mesh(own_applications=True, extra="[gateway.service.payments]\napplication_http2 = true\n")
     Path("ran").touch()
@@ -71,6 +63,5 @@ def test_a_response_is_stored_although_its_clients_network_has_died():
     Path("go").touch()
     until(lambda: mesh.ask("/batch", "batch-1").status == 200, 12, 1)
     repeat = mesh.ask("/batch", "batch-1")
-    with excused_if(repeat.label == "409 key_running"):
-        assert (repeat.label, len(repeat.body)) == ("200 replay", 891_000)
+    assert (repeat.label, len(repeat.body)) == ("200 replay", 891_000)
     assert ran("paid") == 1

@@ -5,12 +5,16 @@ import time
 import pytest
 
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
+from rig.shell import require, until
 
 
-@pytest.mark.open_bug("only the gateway's own writes count as progress, and not what the application takes from its socket")
-def test_an_upload_that_the_application_reads_steadily_does_not_time_out():
-    mesh, batch = Mesh(extra="[gateway]\napplication_timeout_s = 3\n").up(), b"pay,500\n" * 150_000
+@pytest.mark.parametrize("origin", ["a", "b"], ids=["at_home", "on_a_detour"])
+def test_an_upload_that_the_application_reads_steadily_does_not_time_out(origin):
+    mesh = Mesh({"a": ["a1"], origin: [f"{origin}1"]}, extra="[gateway]\napplication_timeout_s = 3\n").up()
+    client, batch = mesh.client_of("a1"), b"pay,500\n" * 150_000
+    if origin != "a":
+        mesh.application("a").stop()
+        require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 20), "its server still counts as healthy")
 
     def work_through(request):
         request.has_read_body = True
@@ -19,10 +23,9 @@ def test_an_upload_that_the_application_reads_steadily_does_not_time_out():
             time.sleep(0.1)
         request.answer(200, b"paid")
     # With so small a buffer, the server's acknowledgements show its progress until the last second.
-    mesh.application().socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32_768)
+    mesh.application(origin).socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32_768)
     mesh.handle_with(work_through)
     time.sleep(2)  # until no older connection rests in the gateway's pool
-    answer = mesh.ask("/batch", "batch-1", batch, timeout=60)
-    with excused_if(answer.label == "504 application_timeout"):
-        assert answer.label == "200"
+    answer = client.ask("/batch", "batch-1", batch, timeout=60)
+    assert answer.label == "200"
     assert mesh.runs("batch-1") == 1

@@ -2,15 +2,11 @@
 import signal
 import time
 
-import pytest
-
 from payouts import SERVER, http2_mesh, pay_out, ran
 from rig.network import cut, heal
-from rig.open_bug import excused_if
 from rig.shell import require, sh, spawn, until
 
 
-@pytest.mark.open_bug("nothing probes the server of a gRPC call that has had its metadata, until idle_timeout_s")
 def test_a_keyed_call_is_listed_as_lost_once_its_server_has_lost_power():
     mesh = http2_mesh(settings="application_timeout_s = 3")
     sh("sysctl -qw net.ipv4.tcp_orphan_retries=1", "app-a")
@@ -25,5 +21,4 @@ def test_a_keyed_call_is_listed_as_lost_once_its_server_has_lost_power():
     mesh.await_service()
     is_listed = until(lambda: "No outcome is lost" not in mesh.must("ledger lost"), 15, 1)
     repeat = pay_out(1, 30, timeout=5)
-    with excused_if(repeat == "key_running"):
-        assert (repeat, is_listed) == ("key_outcome_lost", True)
+    assert (repeat, is_listed) == ("key_outcome_lost", True)

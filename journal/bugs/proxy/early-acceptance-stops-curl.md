@@ -4,6 +4,6 @@
 
 **Cause.** `H1Reply::settle_connection` adds `Connection: close` to any response that begins before the request is whole, although the application keeps its connection and the gateway goes on reading. curl stops sending once it has read a response with that header. This needs a body over 256 KiB and HTTP/1.1.
 
-**Fix.** It is not fixed yet.
+**Fix.** A success that begins before the request is whole never has that header. If the request is still not whole when the exchange ends, the gateway closes the connection and discards the rest. So a connection that must end, as in a drain, ends after such a response without notice.
 
-**Test.** `test_curl_sends_all_of_an_upload_that_was_accepted_early` in `tests/faults/test_accepted_uploads.py`.
+**Test.** `tests/faults/test_accepted_uploads.py`. Its second test guards against taking the rest of a body for requests.

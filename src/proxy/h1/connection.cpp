@@ -340,7 +340,7 @@ Task<std::optional<Ending>> Connection::exchange(bool pipelined) {
   waited_in_vain_ = exchange.waited_in_vain();
   idle_since_ = Clock::now();
   watch_delivery(idle_since_);
-  co_return next;
+  co_return next || request.leaves_connection_usable() ? next : Ending::finished;
 }
 
 Task<> Connection::close(Ending ending) {

@@ -55,6 +55,21 @@ void H1Reply::begin(Head head, std::optional<std::uint64_t> length) {
   write_head(unsent_, head, framing_);
 }
 
+void H1Reply::offer_part(std::string_view& part) {
+  while (!broken_) {
+    std::string_view rest = unsent_;
+    const Io result = client_.try_send(rest);
+    sent_bytes_ += unsent_.size() - rest.size();
+    unsent_.erase(0, unsent_.size() - rest.size());
+    is_blocked_ = result == Io::blocked;
+    if (result == Io::failed) broken_ = Ending::broken;
+    if (result != Io::done || part.empty()) return;
+    const std::string_view piece = part.substr(0, kReadBytes);
+    write_body(unsent_, piece, framing_, false);
+    part.remove_prefix(piece.size());
+  }
+}
+
 Task<Next> H1Reply::send_part(std::string_view part, bool is_last, Duration patience,
                               const std::vector<Field>& trailers) {
   write_body(unsent_, part, framing_, is_last, trailers);
@@ -80,6 +95,8 @@ Task<Next> H1Reply::flush(Duration patience) {
 
 void H1Reply::settle_connection(Head& head) {
   mark_begun(head);
+  // curl would stop sending at a Connection: close, though the application reads on.
+  if (head.status < 300 && !request_.is_whole() && request_.head().version >= 11) return;
   const bool reusable = request_.leaves_connection_usable();
   // Closing can wait for a request that the client has already sent behind this one.
   const bool should_move = moves_on_ || context_.conditions.draining();

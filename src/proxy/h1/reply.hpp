@@ -20,6 +20,7 @@ class H1Reply final : public Reply {
   void begin(Head head, std::optional<std::uint64_t> length) override;
   Task<Next> send_part(std::string_view part, bool is_last, Duration patience,
                        const std::vector<Field>& trailers) override;
+  void offer_part(std::string_view& part) override;
   [[nodiscard]] bool is_open_ended() const override {
     return framing_.kind == Framing::Kind::chunked || framing_.kind == Framing::Kind::until_close;
   }

@@ -61,6 +61,13 @@ void H2Reply::begin(Head head, std::optional<std::uint64_t> length) {
   send_head(head, length, true);
 }
 
+void H2Reply::offer_part(std::string_view& part) {
+  if (broken_) return;
+  const size_t size = part.size();
+  is_blocked_ = request_.stream().try_send(part) == Io::blocked;
+  sent_bytes_ += size - part.size();
+}
+
 Task<Next> H2Reply::send_part(std::string_view part, bool is_last, Duration patience,
                               const std::vector<Field>& trailers) {
   if (broken_) co_return broken_;
@@ -73,8 +80,8 @@ Task<Next> H2Reply::send_part(std::string_view part, bool is_last, Duration pati
     };
     is_blocked_ = true;
     result = co_await request_.stream().send(part, patience, &meanwhile);
-    is_blocked_ = false;
   }
+  is_blocked_ = false;
   if (result != Io::done || channel_.was_reset()) {
     sent_bytes_ -= part.size();
     broken_ = result == Io::blocked ? Ending::stalled : Ending::broken;

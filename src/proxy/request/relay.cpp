@@ -94,7 +94,8 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   const bool switches = parser.head().status == 101;
   if (switches && !(wants_websocket && parser.head().has_item("Upgrade", "websocket")))
     co_return Trouble{Refusal::outcome_unknown};
-  keeps_copy_ = policy.on_head(parser.head(), parser.done() && !switches && !call_.is_delivering());
+  keeps_copy_ = is_awaited_ =
+      policy.on_head(parser.head(), parser.done() && !switches && !call_.is_delivering());
   ++context_.counters.answers(std::max(parser.head().status / 100, 2));
   if (policy.withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
   if (policy.frees_key() && !co_await policy.await_release()) co_return Trouble{Refusal::key_held};
@@ -178,17 +179,17 @@ Task<Trouble> Relay::withhold() {
       "free, or one cannot be taken out of it",
       service_.name);
   constexpr Trouble kWithheld{Refusal::outcome_unknown};
-  if (!keeps_copy_) co_return kWithheld;
+  if (!is_awaited_) co_return kWithheld;
   if (!body_) take_body();
   body_.reset();
-  const Instant until = Clock::now() + context_.application_timeout;
-  while (original_ && !call_.answer().done()) {
-    if (Clock::now() >= until ||
-        co_await call_.read_more(until, context_.application_timeout, false) != Io::done)
+  alone_since_ = std::min(alone_since_, Clock::now());
+  while (!call_.answer().done()) {
+    const Instant until = give_up_at();
+    if (Clock::now() >= until || co_await call_.read_more(until, patience(), false) != Io::done)
       co_return kWithheld;
     take_body();
   }
-  if (original_ && reads_on()) co_await call_.finish_upload();
+  if (reads_on()) co_await call_.finish_upload();
   keeps_copy_ = original_.has_value();
   Answer answer = std::move(original_).value_or(Answer());
   answer.head.remove_hop_by_hop();
@@ -235,17 +236,16 @@ Task<Relay::Flow> Relay::advance(Instant until) {
   Parser& parser = call_.answer();
   if (step_ == BodyMasker::Step::needs_input) {
     if (Clock::now() >= until) co_return Flow::paused;
-    const Duration patience = std::max(context_.application_timeout, is_live_ ? context_.idle_timeout : 0s);
-    const Io result = co_await call_.read_more(until, patience, !keeps_copy_ && reply_.status() != 0);
+    const Io result = co_await call_.read_more(until, patience(), !is_awaited_ && reply_.status() != 0);
     if (result != Io::done) co_return result == Io::blocked ? Flow::paused : Flow::cut;
     take_body();
   }
   if (const std::optional<Head> late = call_.take_late_head(); late && policy_ != nullptr) {
-    keeps_copy_ = policy_->on_head(*late, false);
+    keeps_copy_ = is_awaited_ = policy_->on_head(*late, false);
     if (policy_->withholds(*late) || (policy_->frees_key() && !co_await policy_->await_release()))
       co_return Flow::cut;
   }
-  step_ = co_await search_.step(*body_, keeps_copy_);
+  step_ = co_await search_.step(*body_, is_awaited_);
   if (!co_await window_.follow(fiber_, *body_)) step_ = BodyMasker::Step::failed;
   if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed &&
       !(body_->keeps_places() && range_.can_stop_after(body_->output().size())))
@@ -288,46 +288,66 @@ Task<std::optional<Trouble>> Relay::relay_whole(Policy& policy) {
 
 Task<std::optional<Trouble>> Relay::relay_in_parts(Policy& policy) {
   Parser& parser = call_.answer();
-  Answer copy{head_};
-  describe_changes(copy.head);
+  copy_.head = head_;
+  describe_changes(copy_.head);
   if (!body_->keeps_places()) range_.give_up();
   std::optional<std::uint64_t> length;
   if (range_.cuts()) {
-    length = range_.describe(copy.head);
+    length = range_.describe(copy_.head);
   } else if (parser.framing().kind == Framing::Kind::length && body_->can_keep_length()) {
     length = parser.framing().length;
   }
   body_->commit(length.has_value());
-  reply_.begin(copy.head, length);
-  Instant give_up_at = Fiber::kNever;
+  reply_.begin(copy_.head, length);
+  call_.before_wait = [this] { offer_copy(); };
   for (Flow flow = Flow::goes_on; flow == Flow::goes_on || flow == Flow::whole;
-       flow = co_await advance(give_up_at)) {
+       flow = co_await advance(give_up_at())) {
     std::string part = std::exchange(body_->output(), {});
     if (range_.cuts()) range_.cut(part);
     if (!body_->has_changed()) range_.note_clean();
     const bool is_last = flow == Flow::whole;
-    keeps_copy_ = keeps_copy_ && copy.body.size() + part.size() <= ledger::kMaxAnswerBytes;
-    copy.body = keeps_copy_ ? std::move(copy.body) + part : std::string();
-    held_.grow_to(body_->held_bytes() + part.size() + copy.body.size(), HeldBytes::Need::can_do_without);
-    if (is_last) copy.trailers = std::move(parser.trailers());
-    if (is_last && has_changed() && copy.head.find(kReplacedField) == nullptr)
-      copy.trailers.push_back({std::string(kReplacedField), "true"});
-    if ((is_last || !keeps_copy_) && !call_.is_delivering()) report(copy);
+    held_.grow_to(body_->held_bytes() + part.size() + copy_.body.size(), HeldBytes::Need::can_do_without);
+    keeps_copy_ = keeps_copy_ && copy_.body.size() + part.size() <= ledger::kMaxAnswerBytes;
+    // A client that has lost its network must not keep the answer from the ledger, so the copy runs ahead.
+    if (keeps_copy_) copy_.body += std::exchange(part, {});
+    if (is_last || !keeps_copy_) part.insert(0, copy_.body, std::exchange(passed_bytes_, 0));
+    if (!keeps_copy_) std::string().swap(copy_.body);
+    if (is_last) copy_.trailers = std::move(parser.trailers());
+    if (is_last && has_changed() && copy_.head.find(kReplacedField) == nullptr)
+      copy_.trailers.push_back({std::string(kReplacedField), "true"});
+    if (is_last && !call_.is_delivering()) report(copy_);
     if (policy.frees_key() && !co_await policy.await_release()) break;
+    if (keeps_copy_ && !is_last) {
+      offer_copy();
+      continue;
+    }
 
     // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
-    const Duration patience = service_.pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
-    const Next broken = co_await reply_.send_part(part, is_last, patience, copy.trailers);
+    const Duration for_client = service_.pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
+    const Next broken = co_await reply_.send_part(part, is_last, for_client, copy_.trailers);
     if (is_last) {
       if (reads_on()) co_await call_.finish_upload();
-      report(copy);
+      report(copy_);
       co_return std::nullopt;
     }
-    if (broken && !keeps_copy_) co_return Trouble{std::nullopt, *broken};
-    // A client that has left will ask again, so the rest is worth a wait.
-    if (broken) give_up_at = std::min(give_up_at, Clock::now() + context_.application_timeout);
+    if (broken && !is_awaited_) co_return Trouble{std::nullopt, *broken};
+    if (broken) alone_since_ = std::min(alone_since_, Clock::now());
   }
   co_return Trouble{std::nullopt, request_.is_abandoned() ? Ending::broken : Ending::answer_cut};
+}
+
+void Relay::offer_copy() {
+  if (!keeps_copy_) return;
+  std::string_view rest = std::string_view(copy_.body).substr(passed_bytes_);
+  reply_.offer_part(rest);
+  passed_bytes_ = copy_.body.size() - rest.size();
+}
+
+Instant Relay::give_up_at() {
+  if (request_.is_abandoned()) alone_since_ = std::min(alone_since_, Clock::now());
+  if (alone_since_ == Fiber::kNever) return Fiber::kNever;
+  return alone_since_ +
+         std::max(context_.application_timeout, service_.pool.is_mostly_used() ? 0s : context_.idle_timeout);
 }
 
 Task<std::optional<Trouble>> Relay::relay_websocket() {

@@ -27,13 +27,14 @@ class Relay {
     virtual void on_continue() = 0;
     /// No later request can overtake it any more. Only with `holds_turn`, and only before on_head().
     virtual void on_placed() = 0;
-    /// The application's final head has come. Returns whether to keep a copy of the answer.
+    /// The application's final head has come. Returns whether the ledger awaits the answer, which is then
+    /// copied, and read to its end with or without a client.
     /// With `ends_at_once`, on_answer() follows without a wait. It is called again for a late head, as
     /// OutcomeReader gives one.
     virtual bool on_head(const Head& head, bool ends_at_once) = 0;
     /// Whether the client must get outcome_unknown in place of the answer with that head.
     [[nodiscard]] virtual bool withholds(const Head& head) const = 0;
-    /// The answer is whole, or has outgrown the copy, and the client has yet to get its end. `copy` is what
+    /// The answer is whole, and the client has yet to get its end. `copy` is what
     /// the client gets, if one was wanted and it fits the ledger. Not called for an answer that is cut.
     /// After an early acceptance this waits for the upload. See answers_whole_request().
     virtual void on_answer(const Answer* copy) = 0;
@@ -92,12 +93,20 @@ class Relay {
   void describe_changes(Head& head) const;
   Task<std::optional<Trouble>> relay_whole(Policy& policy);
   Task<std::optional<Trouble>> relay_in_parts(Policy& policy);
+  /// Passes on what the client takes of the copy without a wait.
+  void offer_copy();
+  /// When to give up an answer that is read only for the ledger, and may have no end.
+  Instant give_up_at();
   Task<std::optional<Trouble>> relay_websocket();
   /// Only the first call counts.
   void report(const Answer& answer);
 
   [[nodiscard]] bool has_changed() const {
     return field_masker_.has_changed() || (body_ && body_->has_changed());
+  }
+  /// For how long the body may pause.
+  [[nodiscard]] Duration patience() const {
+    return std::max(context_.application_timeout, is_live_ ? context_.idle_timeout : 0s);
   }
   /// An application that has accepted a request early may still want the rest of it.
   bool reads_on() { return outcome().status < 300 && call_.is_delivering(); }
@@ -120,8 +129,12 @@ class Relay {
 
   Policy* policy_ = nullptr;  // until it has heard of the answer's end
   Instant began_ = Clock::now();
-  bool keeps_copy_ = false;
-  std::optional<Answer> original_;  // while it may have to be stored unmasked
+  bool is_awaited_ = false;              // by the ledger
+  bool keeps_copy_ = false;              // it also fits there
+  Answer copy_;                          // of an answer in parts
+  size_t passed_bytes_ = 0;              // of its body, to the client
+  Instant alone_since_ = Fiber::kNever;  // no client gets any more of it
+  std::optional<Answer> original_;       // while it may have to be stored unmasked
   std::vector<IpAddress> unmasked_addresses_;
   Head head_;
   bool is_live_ = false;

@@ -36,6 +36,9 @@ class Reply {
   /// Returns an ending if the client is gone, or has taken nothing for as long as `patience`.
   virtual Task<Next> send_part(std::string_view part, bool is_last, Duration patience,
                                const std::vector<Field>& trailers) = 0;
+  /// Removes from the front of `part` what can go without a wait. If the client is gone, send_part() will
+  /// say.
+  virtual void offer_part(std::string_view& part) = 0;
   /// Once the last part has been sent.
   [[nodiscard]] Next next() const { return broken_ ? broken_ : next_; }
 

@@ -3,6 +3,7 @@
 #include <charconv>
 
 #include "proxy/http/forwarding.hpp"
+#include "proxy/io/keepalive.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -12,6 +13,9 @@ constexpr Duration kNotableSilence = 250ms;
 constexpr Duration kAckDelay = 40ms;
 /// Acknowledgements raise no event.
 constexpr Duration kAckPeriod = kAckDelay + 10ms;
+constexpr Duration kCountPeriod = 250ms;
+/// An answer that may be silent for long has its server's host probed, from its first pause of this length.
+constexpr Duration kPauseBeforeProbes = 1s;
 /// An application that gives a request up after such a pause of its client is taken to do so for that reason.
 constexpr Duration kStall = 1s;
 /// A client that has only half-closed looks like one that has left, until it is sent something.
@@ -134,8 +138,27 @@ bool Call::upload() {
     if (blocked || client_trouble_) break;
     take_tail();
   }
-  if (moved && is_uploading_) last_sent_ = Clock::now();
-  return moved;
+  if (!moved) return has_taken_more();
+  const Instant now = Clock::now();
+  if (is_uploading_) last_sent_ = now;
+  next_count_ = now + kCountPeriod;
+  unacknowledged_ = 0;
+  return true;
+}
+
+// The socket holds megabytes, which a slow application works through long after the last write.
+bool Call::has_taken_more() {
+  if (is_delivered_) next_count_ = Fiber::kNever;
+  if (next_count_ == Fiber::kNever || Clock::now() < next_count_) return false;
+  const size_t before = std::exchange(unacknowledged_, application_.unacknowledged_bytes());
+  next_count_ = unacknowledged_ > 0 ? Clock::now() + kCountPeriod : Fiber::kNever;
+  return unacknowledged_ < before;
+}
+
+// Only a detour's host sees its application's progress. It closes the pipe when it gives up, or is lost.
+Duration Call::timeout() const {
+  const bool host_decides = application_.pipe() != nullptr && application_.pipe()->was_heard();
+  return std::max(context_.application_timeout, host_decides ? context_.idle_timeout : 0s);
 }
 
 bool Call::is_delivered() {
@@ -253,9 +276,9 @@ Task<std::optional<Trouble>> Call::read_head() {
   const Instant began = Clock::now();
   const Instant silent_at = began + kNotableSilence;
   Instant next_look = began + kAckPeriod;
-  Instant deadline = began + context_.application_timeout;
+  Instant moved = began;
   while (answer_.state() == Parser::State::in_head) {
-    if (upload()) deadline = Clock::now() + context_.application_timeout;
+    if (upload()) moved = Clock::now();
     const Io result = try_read();
     // With the final head, the stream may have gone back to its pool.
     if (on_placed && final_status_ == 0 && application_.confirmed_head()) report_placed();
@@ -266,6 +289,8 @@ Task<std::optional<Trouble>> Call::read_head() {
     if (result == Io::done) continue;
     if (client_trouble_) co_return client_trouble_;
     if (is_cancelled()) co_return Trouble{std::nullopt, Ending::broken};
+    const Instant deadline = moved + timeout();
+    const Instant give_up = awaits_client() ? request_.deadline() : deadline;
     if (awaits_acknowledgement() && next_look < (on_silence ? silent_at : deadline)) {
       co_await watch_delivery(next_look);
     } else if (on_silence && silent_at < deadline) {
@@ -273,7 +298,9 @@ Task<std::optional<Trouble>> Call::read_head() {
       std::exchange(on_silence, nullptr)();
       would_be_orphaned_ = is_delivered();  // see proxy/unconfirmed/orphans.hpp
       if (would_be_orphaned_) application_.reset_on_close(false);
-    } else if (!co_await fiber_.wait(awaits_client() ? request_.deadline() : deadline)) {
+    } else if (next_count_ < give_up) {
+      co_await fiber_.wait(next_count_);
+    } else if (!co_await fiber_.wait(give_up)) {
       upload_was_cut_ = awaits_client();
       co_return upload_was_cut_ ? Trouble{Refusal::too_slow, Ending::stalled}
                                 : Trouble{Refusal::application_timeout};
@@ -285,8 +312,20 @@ Task<std::optional<Trouble>> Call::read_head() {
   co_return std::nullopt;
 }
 
+// A host that has lost power says nothing until it is sent something.
+Instant Call::watch_host_from(Instant start, Duration patience) {
+  if (watches_host_ || patience <= context_.application_timeout || application_.socket() < 0)
+    return Fiber::kNever;
+  if (Clock::now() < start) return start;
+  watch_host(application_.socket(),
+             std::max(std::chrono::ceil<std::chrono::seconds>(context_.application_timeout), 3s));
+  watches_host_ = true;
+  return Fiber::kNever;
+}
+
 Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
-  Instant deadline = Clock::now() + patience;
+  const Instant began = Clock::now();
+  Instant deadline = began + patience;
   while (true) {
     if (upload()) deadline = Clock::now() + patience;
     if (const Io result = try_read(); result != Io::blocked) co_return result;
@@ -298,7 +337,10 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
         answer_.framing().kind != Framing::Kind::length && request_.stream().is_closing())
       deadline = std::min(deadline, Clock::now() + kPatienceAfterClose);
     const Instant give_up = awaits_client() ? std::min(deadline, request_.deadline()) : deadline;
-    if (co_await fiber_.wait(std::min(until, give_up))) continue;
+    if (before_wait) before_wait();
+    const Instant next_look = std::min(next_count_, watch_host_from(began + kPauseBeforeProbes, patience));
+    const Instant end = std::min(until, give_up);
+    if (co_await fiber_.wait(std::min(end, next_look)) || next_look < end) continue;
     if (until < give_up) co_return Io::blocked;
     upload_was_cut_ |= awaits_client();
     co_return Io::failed;
@@ -306,15 +348,14 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
 }
 
 Task<> Call::finish_upload() {
-  Instant deadline = Clock::now() + context_.application_timeout;
-  size_t unacknowledged = 0;
+  Instant moved = Clock::now();
   while (true) {
-    const bool moved = upload();
+    if (upload()) moved = Clock::now();
     if (!is_delivering()) co_return;
     const Instant now = Clock::now();
-    const size_t before = std::exchange(unacknowledged, application_.unacknowledged_bytes());
-    if (moved || unacknowledged < before) deadline = now + context_.application_timeout;
-    if (application_.was_reset() || now >= deadline || (awaits_client() && now >= request_.deadline())) break;
+    if (application_.was_reset() || now >= moved + timeout() ||
+        (awaits_client() && now >= request_.deadline()))
+      break;
     co_await fiber_.wait(now);  // acknowledgements raise no event, so this looks again at every sweep
   }
   application_.reset_on_close(true);

@@ -27,7 +27,8 @@ class Call {
   /// too.
   Task<Io> read_more(Instant until, Duration patience, bool for_client);
 
-  /// Passes on what it can of the request without waiting. Returns whether anything moved.
+  /// Passes on what it can of the request without waiting. Returns whether anything moved, which
+  /// includes that the application has taken more of what was sent earlier.
   bool upload();
   [[nodiscard]] bool is_uploading() const { return is_uploading_; }
   /// For an application that has answered and reads on. Ends once the request is delivered, or never will be.
@@ -49,6 +50,8 @@ class Call {
   [[nodiscard]] Outcome outcome() const { return reader_.outcome(); }
   std::optional<Head> take_late_head() { return reader_.take_late_head(); }
 
+  /// Called before each wait of read_more().
+  std::function<void()> before_wait;
   /// Called once if the application has said nothing for a while.
   std::function<void()> on_silence;
   /// Called once if the request is delivered well before its answer, with about the time at which it arrived.
@@ -68,6 +71,9 @@ class Call {
 
  private:
   void take_tail();
+  bool has_taken_more();
+  /// For how long the other end may do nothing.
+  [[nodiscard]] Duration timeout() const;
   [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
   void on_application_gave_up();
   [[nodiscard]] bool is_body_safe_to_leave() const;
@@ -78,6 +84,8 @@ class Call {
   [[nodiscard]] bool awaits_acknowledgement() const;
   /// Waits for any event, or until `next_look`, when it looks for the acknowledgement.
   Task<> watch_delivery(Instant& next_look);
+  /// Has the kernel probe the server's host if `patience` is long. Returns when to call it again.
+  Instant watch_host_from(Instant start, Duration patience);
   void on_final_head();
   void choose_ending();
   Io try_read();
@@ -98,6 +106,9 @@ class Call {
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
   Instant last_sent_;
+  Instant next_count_ = Fiber::kNever;  // of the bytes that are unacknowledged
+  size_t unacknowledged_ = 0;           // at the last count
+  bool watches_host_ = false;
   bool sent_whole_ = false;
   bool is_delivered_ = false;
   bool expects_continue_;
