@@ -1,6 +1,6 @@
 # An idle mesh banned honest merchants
 
-**Found by** a model tester. A batch that touched `max_rps` was banned for five minutes, and a pool that met `max_in_flight` was limited to 2 SYNs a second. In the lab, a client was limited for retrying after a power cut.
+**Found by** a model tester. A batch that touched `max_rps` was banned for five minutes, and a pool that met `max_in_flight` was limited to 2 SYNs a second. In the lab, a client was limited for retrying after a power cut. That case is not shown to be fixed: in one rerun each, short of CPU, neither the release nor the fix logged such a limit.
 
 **Cause.** Every refusal of a heavy source counted against it, and so did the handshakes that the gateway forced by closing connections.
 
