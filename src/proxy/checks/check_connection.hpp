@@ -47,6 +47,8 @@ class CheckConnection {
   /// Call it a few times a second.
   void tick(Instant now);
 
+  /// The permit that it has taken, unless it has sent a request with it.
+  [[nodiscard]] SharedPermit unused_permit() const { return permit_.value_or(nullptr); }
   /// How many of its requests since the last answer may lie unread.
   [[nodiscard]] size_t unconfirmed() const { return unconfirmed_.size(); }
   [[nodiscard]] Protocol protocol() const { return protocol_; }

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "proxy/checks/host_choice.hpp"
+#include "proxy/tcp/accept_time.hpp"
 #include "proxy/tcp/proxy_header.hpp"
 
 namespace seawall::proxy {
@@ -197,9 +198,12 @@ Task<> HealthChecks::watch(Target& target) {
       co_await fiber.wait(Clock::now());  // for the next tick
     const Instant next = Clock::now() + kPeriod;
     const std::optional<bool> passed = co_await check(target);
+    SharedPermit of_connection = target.is_passthrough ? target.checks.unused_permit() : nullptr;
     target.checks.close();
     if (passed) note_check(target, *passed);
     const Instant ended = Clock::now();
+    while (of_connection && Clock::now() < ended + kTimeToAccept) co_await fiber.wait(ended + kTimeToAccept);
+    of_connection.reset();
     while (Clock::now() < std::max(next, ended + pause_after(target.checks.unconfirmed())))
       co_await fiber.wait(next);
   }

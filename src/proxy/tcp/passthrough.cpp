@@ -4,6 +4,7 @@
 
 #include "proxy/parked.pb.h"
 #include "proxy/request/arrival.hpp"
+#include "proxy/tcp/accept_time.hpp"
 #include "proxy/tcp/proxy_header.hpp"
 #include "proxy/tcp/pump.hpp"
 
@@ -117,7 +118,8 @@ Task<Ending> Passthrough::serve() {
   if (!lease) co_return refuse(Refusal::no_application, Served::refused);
   client_.accept();
   context_.counters.service(service_->name).add(Served::answered, Clock::now() - began_);
-  ticket->report_answered(0, std::nullopt);  // which spends its permit, and keeps its place in flight
+  ticket->report_delivered(Clock::now() + kTimeToAccept);
+  ticket->report_answered(0, std::nullopt);  // which keeps its place in flight
   if (service_->passthrough->proxy_protocol())
     client_.input.append(
         proxy_header({client_address_, client_port_}, service_->endpoint_for(client_address_)));
