@@ -66,6 +66,14 @@ def test_unauthenticated_behind_metadata_leaves_the_key_unused():
     assert retried(lambda: keyed("Pay", b"metadata first")) == b"paid"
 
 
+@pytest.mark.parametrize("padding", [0, 20], ids=["short", "long"])
+def test_unauthenticated_amid_an_accepted_upload_uses_the_key(padding):
+    http2_mesh(GRPC_SERVER)
+    records = [b"pay", *[bytes(30_000)] * padding, b"late", *[bytes(30_000)] * padding]
+    assert [retried(lambda: keyed("Upload", iter(records), "stream_unary")) for _ in range(2)] == ["UNAUTHENTICATED"] * 2
+    assert ran() == ["paid order-7"]
+
+
 def test_unauthenticated_behind_a_message_uses_the_key():
     http2_mesh(GRPC_SERVER)
     assert [retried(lambda: keyed("PayThenExpire", b"", "unary_stream")) for _ in range(2)] == ["UNAUTHENTICATED"] * 2

@@ -111,6 +111,16 @@ bool Call::has_sent_message() const {
          kMessageHeaderBytes + message_length(start.substr(0, kMessageHeaderBytes));
 }
 
+// A server that has accepted a stream may have acted on its first messages. Only its own word frees that key.
+std::optional<Head> Call::take_late_head() {
+  std::optional<Head> late = reader_.take_late_head();
+  const std::string_view start = late ? request_.start_of_body() : std::string_view();
+  if (late && rpc_of(request_.head()) == Rpc::grpc && start.size() >= kMessageHeaderBytes &&
+      start.size() + tail_bytes_ > kMessageHeaderBytes + message_length(start.substr(0, kMessageHeaderBytes)))
+    late->remove("grpc-status");
+  return late;
+}
+
 bool Call::upload() {
   bool moved = false;
   while (is_uploading_) {

@@ -48,7 +48,7 @@ class Call {
   Parser& answer() { return answer_; }
   /// OutcomeReader describes both. The status is 0 until a valid final head has come.
   [[nodiscard]] Outcome outcome() const { return reader_.outcome(); }
-  std::optional<Head> take_late_head() { return reader_.take_late_head(); }
+  std::optional<Head> take_late_head();
 
   /// Called before each wait of read_more().
   std::function<void()> before_wait;

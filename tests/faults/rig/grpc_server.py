@@ -63,6 +63,8 @@ def upload(records, context):
             note("paid", field(context, "idempotency-key"))
         if record == b"bad":
             context.abort(grpc.StatusCode.INVALID_ARGUMENT, "bad record")
+        if record == b"late":
+            context.abort(grpc.StatusCode.UNAUTHENTICATED, "the token has expired")
         size += len(record)
         time.sleep(0.002)
     return b"%d" % size
