@@ -37,12 +37,19 @@ class Claim {
   std::unique_ptr<Holder> holder_;
 };
 
+/// What holds of all the attempts that a request found under its key.
+struct Rivals {
+  bool have_other_host = true;
+  bool are_unrelated = true;  ///< The method, target or body differs too.
+  bool are_twins = true;      ///< Its own service made them, under another service's name.
+};
+
 struct Decision {
   Verdict verdict = Verdict::unavailable;
   std::optional<Claim> claim;  ///< With Verdict::proceed.
   std::string answer;          ///< With Verdict::replay.
   std::string origin;          ///< With Verdict::run_elsewhere. Any of its gateways can claim the key.
-  bool is_unrelated = false;   ///< With Verdict::mismatch: both the host and the content differ.
+  std::optional<Rivals> rivals;
 };
 
 }  // namespace seawall::ledger

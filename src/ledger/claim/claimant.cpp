@@ -165,6 +165,18 @@ void Claimant::try_claim(Case claim) {
   flush_.request();
 }
 
+void Claimant::note_rivals(Case& claim, const Attempts& attempts) const {
+  for (const Attempt& rival : attempts) {
+    if (!rival.holds_key()) continue;
+    Rivals& rivals = claim.rivals ? *claim.rivals : claim.rivals.emplace();
+    rivals.have_other_host &= !Keyring::same_host(rival.binding(), claim.attempt.binding());
+    rivals.are_unrelated &= Keyring::are_unrelated(rival.binding(), claim.attempt.binding());
+    rivals.are_twins &= std::ranges::any_of(config_.origins, [&](const config::Origin& origin) {
+      return rival.origin == claim.edition->guest_at(origin_id(origin.name));
+    });
+  }
+}
+
 // Voters that are behind may still show the claim of a request that was refused or declined. Only its owner
 // can tell.
 void Claimant::weigh(Case claim, Finding finding) {
@@ -177,6 +189,7 @@ void Claimant::weigh(Case claim, Finding finding) {
     settle(*finding.won, State::released);
     return conclude(claim, Verdict::mismatch, {});
   }
+  note_rivals(claim, finding.rivals);
   const auto is_alive = [this](std::uint64_t run) { return live_owners_.locate(run).has_value(); };
   const Attempt* rival = leading_attempt(finding.rivals);
   if (claim.attempt.request == Request::look) {
@@ -305,9 +318,7 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
     }
     flush_.request();
   }
-  Decision decision{.verdict = verdict};
-  if (const Attempt* rival = verdict == Verdict::mismatch ? leading_attempt(finding.rivals) : nullptr)
-    decision.is_unrelated = Keyring::are_unrelated(rival->binding(), claim.attempt.binding());
+  Decision decision{.verdict = verdict, .rivals = claim.rivals};
   if (finding.won) decision.claim.emplace(weak_from_this(), std::move(*finding.won));
   if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
   if (verdict == Verdict::run_elsewhere) decision.origin = name_of(leading_attempt(finding.rivals)->origin);

@@ -86,12 +86,14 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
     Walk walk;
     bool may_seek_challenge = false;
     std::shared_ptr<Holds> holds;
+    std::optional<Rivals> rivals;
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
     [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;
   };
 
   void try_claim(Case claim);
+  void note_rivals(Case& claim, const Attempts& attempts) const;
   void weigh(Case claim, Finding finding);
   [[nodiscard]] bool needs_majority(Verdict verdict, const Finding& finding) const;
   Move walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const;

@@ -27,7 +27,11 @@ const OtherScopes* find_refusal(const std::vector<OtherScopes>& others, const Ke
 }  // namespace
 
 OriginId KeyEditions::Edition::origin_under(std::string_view service) const {
-  return own_names.contains(service) ? origin : origin_id(fmt::format("{} {}", origin.value, use.service()));
+  return own_names.contains(service) ? origin : guest_at(origin);
+}
+
+OriginId KeyEditions::Edition::guest_at(OriginId sender) const {
+  return origin_id(fmt::format("{} {}", sender.value, use.service()));
 }
 
 KeyUse KeyEditions::use_of(const config::MeshConfig& mesh, const config::Service& service) const {

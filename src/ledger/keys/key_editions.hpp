@@ -34,6 +34,8 @@ class KeyEditions {
     /// What a claim under that service's name records. Under another's it is no origin's id, so that
     /// `repeat_lost` never sends one service's request to the other's application.
     [[nodiscard]] OriginId origin_under(std::string_view service) const;
+    /// What a gateway of that origin records under another service's name.
+    [[nodiscard]] OriginId guest_at(OriginId sender) const;
   };
 
   /// What this gateway knows of its secret. It counts only while the record is empty, as it is after an

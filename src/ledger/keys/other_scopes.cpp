@@ -30,6 +30,16 @@ bool OtherScopes::may_hold(const std::string& host) const {
   return gets_it(clients) && std::ranges::none_of(successors, gets_it);
 }
 
+bool OtherScopes::may_hold_any_of(const config::Clients& seeker) const {
+  const auto is_shared = [&](const std::string& host) { return seeker.gets(host) && may_hold(host); };
+  const auto names_one = [&](const config::Clients& one) {
+    return std::ranges::any_of(one.hosts, is_shared) || std::ranges::any_of(one.others_hosts, is_shared);
+  };
+  const std::string unlisted;
+  return is_shared(unlisted) || names_one(seeker) || names_one(clients) ||
+         std::ranges::any_of(successors, names_one);
+}
+
 bool OtherScopes::refuses(const KeyUse& seeker) const {
   const auto is_refused = [&](const std::string& host) {
     return may_hold(host) && clients_in(seeker).gets(host);
@@ -80,6 +90,8 @@ std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::v
     // port, nor from an upgrade, which ends every use that lacks `neighbours`.
     other.always_claims = entry.unused_s() == 0 && !claims_for_both && (has_same_port || is_older) &&
                           (link == Link::endpoint || other.use.neighbours() != 0);
+    if (link != Link::endpoint && !share_a_scope(other.use, use))
+      other.clash = claims_for_both || other.use.neighbours() == 0 ? Clash::same_host : Clash::other_service;
     found.push_back(std::move(other));
   }
   return found;

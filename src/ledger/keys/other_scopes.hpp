@@ -8,6 +8,13 @@
 
 namespace seawall::ledger {
 
+/// Which requests with an equal key keep a request from running, the fewest first.
+enum class Clash : std::uint8_t {
+  same_host,      ///< As the next, but only those for its host.
+  other_service,  ///< Not its own service's, which their own scopes tell apart by account.
+  any,
+};
+
 /// Where another service may have stored the keys of some of this one's hosts, or this one under other
 /// `key_headers`.
 struct OtherScopes {
@@ -18,9 +25,11 @@ struct OtherScopes {
   std::vector<config::KeyScope> scopes;
   bool is_near = false;        ///< The two services have had a port in common.
   bool always_claims = false;  ///< A gateway may still send those hosts there, and not know of this service.
+  Clash clash = Clash::any;
 
   /// For a host as from config::host_in().
   [[nodiscard]] bool may_hold(const std::string& host) const;
+  [[nodiscard]] bool may_hold_any_of(const config::Clients& seeker) const;
   /// Whether it makes `seeker` refuse any host.
   [[nodiscard]] bool refuses(const KeyUse& seeker) const;
 };

@@ -48,6 +48,19 @@ void add_scope(std::vector<Scope>& scopes, Scope scope) {
   const auto equal = std::ranges::find(scopes, scope);
   if (equal == scopes.end()) return scopes.push_back(std::move(scope));
   equal->always_claims |= scope.always_claims;
+  equal->clash = std::max(equal->clash, scope.clash);
+}
+
+/// Whether what holds the key in that scope is no earlier attempt that only this scope knows.
+bool may_pass(const Scope& scope, const Decision& decision) {
+  if (!scope.is_anothers || !decision.rivals || decision.claim || decision.verdict == Verdict::running ||
+      decision.verdict == Verdict::unavailable)
+    return false;
+  const Rivals& rivals = *decision.rivals;
+  if (rivals.are_twins && scope.clash != Clash::any && scope.other_key.empty()) return true;
+  return !scope.always_claims &&
+         (decision.verdict == Verdict::mismatch || decision.verdict == Verdict::off_chain) &&
+         (scope.clash == Clash::same_host ? rivals.have_other_host : rivals.are_unrelated);
 }
 
 /// One request's claims in all its scopes.
@@ -94,8 +107,7 @@ class Search : public std::enable_shared_from_this<Search> {
 
   void claim(size_t index) {
     claimant_.claim(request_in(index), [self = shared_from_this(), index](Decision decision) {
-      const Scope& scope = self->tries_[index].scope;
-      if (decision.is_unrelated && scope.is_anothers && !scope.always_claims) return self->hear(index, {});
+      if (may_pass(self->tries_[index].scope, decision)) return self->hear(index, {});
       self->hear(index, std::move(decision));
     });
   }
@@ -144,10 +156,10 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   scopes.push_back({edition.scopes.front(), std::string(request.account)});
   const std::span holders(request.holders.empty() ? no_certificate : request.holders);
   const auto add = [&](const config::KeyScope& rule, size_t first_holder, bool always_claims,
-                       bool is_anothers, std::string_view other_key = {}) {
+                       bool is_anothers, std::string_view other_key = {}, Clash clash = Clash::any) {
     for (const KeyHolder& holder : holders.subspan(first_holder))
       add_scope(scopes, {rule, account_in(rule, holder.name, request.fields),
-                         always_claims && holder.always_claims, is_anothers, std::string(other_key)});
+                         always_claims && holder.always_claims, is_anothers, std::string(other_key), clash});
   };
   add(edition.scopes.front(), 1, true, false);
   if (edition.scopes.size() > 1) add(edition.scopes.back(), 0, true, false);
@@ -158,13 +170,13 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   if (host && !edition.recorded_clients.empty() && std::ranges::none_of(edition.recorded_clients, gets_host))
     return std::nullopt;
   for (const OtherScopes& other : edition.others) {
-    if (host && !other.may_hold(name)) continue;
+    if (!(host ? other.may_hold(name) : other.may_hold_any_of(clients_in(edition.use)))) continue;
     if (host && other.scopes.empty()) return std::nullopt;
     // The trace of a redirect has a key that is in no header.
     const std::string_view key = key_in(other.use, request.fields);
     const bool has_other_key = key != request.key && key_in(edition.use, request.fields) == request.key;
     for (const config::KeyScope& rule : other.scopes)
-      add(rule, 0, other.always_claims, true, has_other_key ? key.substr(0, kMaxKeyBytes) : "");
+      add(rule, 0, other.always_claims, true, has_other_key ? key.substr(0, kMaxKeyBytes) : "", other.clash);
   }
   return scopes;
 }

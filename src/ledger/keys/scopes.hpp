@@ -13,6 +13,7 @@ struct Scope {
   bool always_claims = true;  ///< Otherwise a key is claimed here only if it is in use here.
   bool is_anothers = false;   ///< It is one of the edition's `others`.
   std::string other_key;      ///< If the request's key there is that of another header.
+  Clash clash = Clash::any;
 
   bool operator==(const Scope& other) const {
     return rule.service == other.rule.service && account == other.account && other_key == other.other_key;
