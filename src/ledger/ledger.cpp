@@ -7,9 +7,10 @@
 namespace seawall::ledger {
 
 Ledger::Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status,
-               ReadRedirect read_redirect, ReadRequestId read_request_id)
+               ReadRedirect read_redirect, ReadRequestId read_request_id, IsWithheld is_withheld)
     : gateway_(std::make_unique<GatewayEnd>(node, read_status, std::move(read_redirect))) {
-  add_key_api(node, *gateway_, encode_answer, std::move(read_status), std::move(read_request_id));
+  add_key_api(node, *gateway_, encode_answer, std::move(read_status), std::move(read_request_id),
+              std::move(is_withheld));
   add_lost_api(node, *gateway_, std::move(encode_answer));
 }
 

@@ -27,11 +27,14 @@ using EncodeAnswer = std::function<std::string(const http::Response&)>;
 /// Names the request that a stored answer was first given to, or returns an empty text.
 using ReadRequestId = std::function<std::string(const std::string&)>;
 
+/// Whether a stored answer was kept from its client.
+using IsWithheld = std::function<bool(const std::string&)>;
+
 /// The supervisor's part, which adds its own status, metrics and API to the node. Each shard has a ShardEnd.
 class Ledger {
  public:
   Ledger(node::Node& node, EncodeAnswer encode_answer, ReadStatus read_status = {},
-         ReadRedirect read_redirect = {}, ReadRequestId read_request_id = {});
+         ReadRedirect read_redirect = {}, ReadRequestId read_request_id = {}, IsWithheld is_withheld = {});
   ~Ledger();
 
   /// Tells the other owners when one of these dies, and counts their claims.

@@ -77,7 +77,8 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
                       *orders.add_body_trials() = trial;
                       broadcast(orders);
                     }),
-      ledger_(node, encode_resolution, proxy::stored_status, proxy::read_redirect, proxy::stored_request_id),
+      ledger_(node, encode_resolution, proxy::stored_status, proxy::read_redirect, proxy::stored_request_id,
+              proxy::was_withheld),
       regulars_(node.loop(), node.directories().state / "regulars", admission_.supervisor().sources()),
       levels_(shards_.size()),
       ticker_(node.loop(), admission::kTickPeriod, [this](Instant now) { tick(now); }),

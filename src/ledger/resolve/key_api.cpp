@@ -57,21 +57,22 @@ std::vector<KeyChange> changes_for(const Views& views, const Resolution& resolut
 }  // namespace
 
 void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status,
-                 ReadRequestId read_request_id) {
-  const auto look_up = [&gateway, read_status = std::move(read_status)](const NamedKey& named,
-                                                                        const auto& on_views) {
+                 ReadRequestId read_request_id, IsWithheld is_withheld) {
+  const auto look_up = [&gateway, read_status = std::move(read_status), is_withheld = std::move(is_withheld)](
+                           const NamedKey& named, const auto& on_views) {
     std::set<Key> keys;
     for (const NamedKey::Place& place : named.places) keys.insert(place.key);
-    gateway.look_up_latest(keys, [&gateway, read_status, named, on_views](const Findings& findings) {
-      Views views;
-      for (const NamedKey::Place& place : named.places) {
-        const Key& key = place.key;
-        const KeyView view(gateway, read_status, key, findings.at(key));
-        if (!findings.at(key).rivals.empty()) gateway.note_found_key();
-        if (!view.is_unused()) views.push_back(view);
-      }
-      on_views(without_strangers(named, views));
-    });
+    gateway.look_up_latest(keys,
+                           [&gateway, read_status, is_withheld, named, on_views](const Findings& findings) {
+                             Views views;
+                             for (const NamedKey::Place& place : named.places) {
+                               const Key& key = place.key;
+                               const KeyView view(gateway, read_status, key, findings.at(key), is_withheld);
+                               if (!findings.at(key).rivals.empty()) gateway.note_found_key();
+                               if (!view.is_unused()) views.push_back(view);
+                             }
+                             on_views(without_strangers(named, views));
+                           });
   };
   auto on_show = [&node, &gateway, look_up, read_id = std::move(read_request_id)](
                      const http::Request& request, const http::Respond& respond) {

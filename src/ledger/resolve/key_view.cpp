@@ -23,12 +23,14 @@ Resolution read_resolution(const Json& fields, const EncodeAnswer& encode_answer
   return {State::answered, std::move(encoded)};
 }
 
-KeyView::KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding)
+KeyView::KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding,
+                 const IsWithheld& is_withheld)
     : gateway_(gateway), named_key_(key), finding_(finding), leading_(leading_attempt(finding.rivals)) {
   if (leading_ == nullptr || leading_->state != State::answered) return;
   answer_ = gateway.keyring().open(leading_->key, leading_->binding(), finding.answer);
   if (answer_ && read_status) status_ = read_status(*answer_);
   is_kept_ = !read_status || status_.has_value();
+  is_withheld_ = answer_ && is_withheld && is_withheld(*answer_);
 }
 
 std::string KeyView::request() const {
@@ -74,7 +76,9 @@ std::optional<Response> KeyView::objection(const Resolution& resolution) const {
     return conflict(
         "an earlier release stored this key, so no repeat can be given an answer; resolve it without one");
   const bool frees = resolution.state == State::released;
-  if (is_answered() && !is_failure(status_) && (frees || (has_answer() && !leading_->is_supplied())))
+  const bool may_replace = is_withheld_ && resolution.state == State::answered;
+  if (is_answered() && !is_failure(status_) && !may_replace &&
+      (frees || (has_answer() && !leading_->is_supplied())))
     return conflict("the application has answered this request, and no error is stored for it");
   if (const auto holder =
           is_answered() && !frees ? std::nullopt : gateway_.claimant().running_at(finding_.rivals))

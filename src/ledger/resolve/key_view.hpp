@@ -21,7 +21,8 @@ Resolution read_resolution(const http::Json& fields, const EncodeAnswer& encode_
 /// An operator's view of one key in one scope, as the voters knew it a moment ago.
 class KeyView {
  public:
-  KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding);
+  KeyView(GatewayEnd& gateway, const ReadStatus& read_status, const Key& key, const Finding& finding,
+          const IsWithheld& is_withheld = {});
   [[nodiscard]] bool is_unused() const { return leading_ == nullptr && finding_.majority_heard; }
   [[nodiscard]] const Key& named_key() const { return named_key_; }
   [[nodiscard]] const Attempts& attempts() const { return finding_.rivals; }
@@ -46,6 +47,7 @@ class KeyView {
   std::optional<std::string> answer_;
   std::optional<int> status_;
   bool is_kept_ = true;
+  bool is_withheld_ = false;
 };
 
 }  // namespace seawall::ledger

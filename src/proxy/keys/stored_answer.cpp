@@ -74,6 +74,10 @@ std::optional<int> stored_status(const std::string& bytes) {
   return stored.answer ? std::optional(Outcome::of(*stored.answer).status) : std::nullopt;
 }
 
+bool was_withheld(const std::string& bytes) {
+  return !decode_stored(bytes).hidden.empty();
+}
+
 std::string stored_request_id(const std::string& bytes) {
   wire::StoredAnswer stored;
   return stored.ParseFromString(bytes) ? stored.request_id() : "";

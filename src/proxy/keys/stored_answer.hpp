@@ -32,6 +32,7 @@ std::string encode_resolution(int status, const std::string& content_type, std::
 std::optional<int> stored_status(const std::string& bytes);
 /// Empty if an operator or an earlier release stored it.
 std::string stored_request_id(const std::string& bytes);
+bool was_withheld(const std::string& bytes);
 ledger::Redirect read_redirect(const std::string& bytes, const ledger::Destination& destination);
 
 }  // namespace seawall::proxy
