@@ -59,18 +59,20 @@ size_t Rows::row_length() const {
 std::vector<std::string_view> split(std::string_view row, std::string_view separators) {
   std::vector<std::string_view> cells;
   bool quoted = false;
-  std::optional<bool> begins_quoted;
+  bool has_quotes = false;
   size_t start = 0;
   for (size_t i = 0; i <= row.size(); ++i) {
-    // A quote is plain text in a cell that does not begin with one.
+    // A quote is plain text until one begins a cell. The row's true separator may be another than these.
     if (i < row.size() && row[i] == '"') {
-      if (!begins_quoted) begins_quoted = row.find_first_not_of(kSpaces, start) == i;
-      quoted = *begins_quoted && !quoted;
+      const size_t before = row.substr(0, i).find_last_not_of(' ');
+      has_quotes |=
+          before == std::string_view::npos || kSeparators.find(row[before]) != std::string_view::npos;
+      quoted = has_quotes && !quoted;
     }
     if (i < row.size() && (quoted || separators.find(row[i]) == std::string_view::npos)) continue;
     cells.push_back(row.substr(start, i - start));
     start = i + 1;
-    begins_quoted.reset();
+    has_quotes = false;
   }
   return cells;
 }

@@ -10,6 +10,14 @@ constexpr std::string_view kSizeHeadings = " mask netmask prefixlength prefixlen
 /// These may head something else, such as a packet's length.
 constexpr std::string_view kVagueSizeHeadings = " cidr prefix bits len length masklen maskbits size ";
 
+/// How many rows speak for and against a column of lengths. Any one may do so by chance.
+struct LengthVotes {
+  size_t like = 0;
+  size_t unlike = 0;
+
+  [[nodiscard]] bool suggest_lengths() const { return like > 0 && like >= unlike; }
+};
+
 /// The entry that two columns make: an address, and its last address, netmask or prefix length.
 std::string join_entry(std::string_view first, std::string_view second);
 /// Two addresses, or an address and a count, seldom make a network with no host bits by chance.

@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/csv.hpp"
@@ -52,13 +53,13 @@ bool holds_address(std::string_view text) {
 }
 
 /// A label or a comment may hold separators, and then makes no cells.
-std::string_view without_label_or_comment(std::string_view row) {
+std::string_view without_label_or_comment(std::string_view row, bool is_table) {
   if (const size_t hash = row.find('#'); hash != std::string_view::npos && is_entry(row.substr(0, hash)))
     return trim(row.substr(0, hash));
   const size_t colon = row.rfind(':');
   const bool has_label = colon != std::string_view::npos && row.find('-', colon) != std::string_view::npos &&
                          is_entry(row.substr(colon + 1)) && !holds_address(row.substr(0, colon));
-  return has_label ? row.substr(colon + 1) : row;
+  return has_label && !is_table ? row.substr(colon + 1) : row;
 }
 
 /// Tells a mistyped first entry from a title, which would be skipped in silence.
@@ -70,11 +71,12 @@ bool resembles_entry(std::string_view field) {
          std::ranges::count(word, ':') > 1;
 }
 
-constexpr std::string_view kStartHeadings = " start startip ipstart begin ";
-constexpr std::string_view kEndHeadings = " end endip ipend ";
-/// These may as well be the first and the latest address of an account.
-constexpr std::string_view kFirstHeadings = " first firstip ";
+constexpr std::string_view kStartHeadings = " start startip startaddress ipstart begin ";
+constexpr std::string_view kEndHeadings = " end endip endaddress ipend ";
+/// These may as well be the first and the latest address of an account, or the two ends of a flow.
+constexpr std::string_view kFirstHeadings = " first firstip from fromip ipfrom ";
 constexpr std::string_view kLastHeadings = " last lastip ";
+constexpr std::string_view kToHeadings = " to toip ipto ";
 
 /// Of IPv4, counting overlaps once.
 std::uint64_t count_addresses(std::vector<Prefix> prefixes) {
@@ -119,14 +121,15 @@ class TableReader {
   explicit TableReader(std::string_view column) : wanted_column_(column) {}
 
   void take(Row row) {
-    if (!column_ && row.text.starts_with('#') && names_wanted_column(row.text))
+    if (!column_ && row.text.starts_with('#') && names_wanted_column(row.text) && !has_plain_heading())
       return headings_.push_back(row);
     if (begins_as_comment(trim_start(row.text))) {
       note_comment(row.text);
       return column_ ? take_unless_comment(row) : early_comments_.push_back(row);
     }
     if (row.text.find_first_not_of(",;\t| \"") == std::string_view::npos) return;
-    if (wanted_column_.empty() && column_.value_or(0) == 0) row.text = without_label_or_comment(row.text);
+    if (wanted_column_.empty() && column_.value_or(0) == 0)
+      row.text = without_label_or_comment(row.text, is_table());
     if (!column_ && !find_column(row)) return;
     if (headings_.empty() || row.text != headings_.back().text) take_entry(row);
   }
@@ -145,6 +148,9 @@ class TableReader {
           "column {1} seems to give the size of the network in column {0}; say --column {0}-{1} if so, or "
           "--column {0}-{0} for single addresses",
           *column_ + 1, *column_ + 2);
+    }
+    for (const auto& [column, seen] : possible_lengths_) {
+      if (seen.votes.suggest_lengths()) ask_about_extent(seen.row, seen.cell, column);
     }
     if (awaits_end_mark_) fail_cut("a Spamhaus list ends with '; EOF'");
     // "192.0.2.0/24" cut to "192.0.2.0/2" is still a prefix, of a quarter of the internet.
@@ -166,6 +172,21 @@ class TableReader {
     network,  ///< The two span exactly one network.
     length,   ///< A third column gives that network's length.
   };
+
+  struct PossibleLengths {
+    LengthVotes votes;
+    Row row{};  ///< The first that is like one.
+    std::string_view cell;
+  };
+
+  [[nodiscard]] bool is_table() const {
+    return column_ ? width_ > 1 : !headings_.empty() && split(headings_.back().text, kSeparators).size() > 1;
+  }
+
+  [[nodiscard]] bool has_plain_heading() const {
+    return std::ranges::any_of(
+        headings_, [&](const Row& it) { return !it.text.starts_with('#') && names_wanted_column(it.text); });
+  }
 
   [[nodiscard]] bool names_wanted_column(std::string_view row) const {
     size_t number = 0;
@@ -213,13 +234,18 @@ class TableReader {
   }
 
   /// A network must not shrink to one address.
-  void check_no_length(const Row& row, const Fields& fields) const {
+  void check_no_length(const Row& row, const Fields& fields) {
     for (size_t column = 0; column < fields.size(); ++column) {
       const std::string_view cell = fields[column];
+      if (cell.empty()) continue;
       const bool is_meant = cell.starts_with('/') || size_columns_.contains(column);
-      if (is_meant ? is_entry(join_entry(last_entry_, cell)) && !is_single(last_entry_, cell) && !cell.empty()
-                   : vague_size_columns_.contains(column) && !is_entry(cell) && is_network(last_entry_, cell))
-        ask_about_extent(row, cell, column);
+      if ((!is_meant && !vague_size_columns_.contains(column)) || is_single(last_entry_, cell)) continue;
+      const bool is_like = is_meant ? is_entry(join_entry(last_entry_, cell))
+                                    : !is_entry(cell) && is_network(last_entry_, cell);
+      if (is_like && size_columns_.contains(column)) ask_about_extent(row, cell, column);
+      PossibleLengths& seen = possible_lengths_[column];
+      if (seen.votes.like == 0) std::tie(seen.row, seen.cell) = std::pair(row, cell);
+      ++(is_like ? seen.votes.like : seen.votes.unlike);
     }
   }
 
@@ -355,7 +381,10 @@ class TableReader {
     only_heading_shows_extent_ = by_heading && second.empty();
     const bool is_range = is_headed(0, kStartHeadings) && is_headed(1, kEndHeadings);
     if (is_headed(1, kSizeHeadings) || (is_range && wanted_column_.empty())) return;
-    const bool is_pair = is_range || (is_headed(0, kFirstHeadings) && is_headed(1, kLastHeadings));
+    const bool is_pair =
+        is_headed(1, " broadcast ") ||
+        ((is_headed(0, kStartHeadings) || is_headed(0, kFirstHeadings)) &&
+         (is_headed(1, kEndHeadings) || is_headed(1, kLastHeadings) || is_headed(1, kToHeadings)));
     const bool is_bare = names.size() < 2 && wanted_column_.empty();
     needed_proof_ = is_pair || is_bare ? Proof::network : Proof::length;
   }
@@ -398,6 +427,7 @@ class TableReader {
   bool only_heading_shows_extent_ = false;
   std::set<size_t> size_columns_;  // by their headings
   std::set<size_t> vague_size_columns_;
+  std::map<size_t, PossibleLengths> possible_lengths_;  // by column
   Proof needed_proof_ = Proof::none;
   bool has_remarks_ = false;       // as in "192.0.2.1 ; why", which no spreadsheet writes
   size_t first_entry_column_ = 0;  // in the first row

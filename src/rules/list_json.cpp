@@ -76,7 +76,8 @@ class Document {
         throw InputError("field {}: {} is not an address, a prefix or a range", name_of(path),
                          quote(*field.stray));
       }
-      prefixes.insert(prefixes.end(), field.prefixes.begin(), field.prefixes.end());
+      std::ranges::copy(has_lengths(path, field, !wanted.empty()) ? field.networks : field.prefixes,
+                        std::back_inserter(prefixes));
     }
     return prefixes;
   }
@@ -84,9 +85,19 @@ class Document {
  private:
   using Path = std::vector<std::string_view>;  ///< The innermost name first.
 
+  struct Length {
+    std::string name;
+    std::string text;
+    bool is_vague;
+  };
+
   struct Field {
     std::vector<Prefix> prefixes;
     std::optional<std::string> stray;  ///< The first text that is no entry.
+    std::vector<Prefix> networks;      ///< The prefixes, with the lengths that another field may give.
+    std::string length_name;
+    bool is_vague = false;  ///< That field's name may mean something else.
+    LengthVotes votes;
   };
 
   static std::string name_of(const Path& path) {
@@ -111,7 +122,7 @@ class Document {
       for (auto item = value.begin(); item != value.end(); ++item) {
         path_.emplace(path_.begin(), item.key());
         if (item->is_string() && in_array) {
-          add(fields_[path_], with_length(item->get<std::string>(), value));
+          add_member(item->get_ref<const std::string&>(), value);
         } else {
           visit(*item, in_array);
         }
@@ -122,30 +133,59 @@ class Document {
     }
   }
 
-  /// An address becomes a network if its object has a field for the length or netmask.
-  [[nodiscard]] std::string with_length(const std::string& text, const Json& object) const {
-    if (!IpAddress::parse(text)) return text;
-    if (is_heading(path_.front(), kSizeHeadings)) return "";
+  /// An address may be a network, if its object has a field for the length or netmask.
+  void add_member(const std::string& text, const Json& object) {
+    const auto address = IpAddress::parse(text);
+    if (address && is_heading(path_.front(), kSizeHeadings)) return;
+    Field& field = fields_[path_];
+    add(field, text);
+    const auto length = address ? length_in(object, text) : std::nullopt;
+    if (!length || is_single(text, length->text)) return;
+    const std::string joined = join_entry(text, length->text);
+    const std::vector<Prefix> entry = parse_list_entry(joined);
+    const bool is_like = length->is_vague ? is_network(text, length->text)
+                                          : entry.size() == 1 && entry[0].address() == address;
+    ++(is_like ? field.votes.like : field.votes.unlike);
+    if (is_like) field.networks.back() = entry[0];
+    field.length_name = length->name;
+    field.is_vague |= length->is_vague;
+  }
+
+  [[nodiscard]] std::optional<Length> length_in(const Json& object, std::string_view address) const {
     if (object.size() > kMaxFields) throw InputError("an entry has over {} fields", kMaxFields);
+    std::optional<Length> vague;
     for (const auto& [name, value] : object.items()) {
       if (!value.is_string() && !value.is_number_unsigned()) continue;
       const std::string size = value.is_string() ? value.get<std::string>() : value.dump();
       const bool is_of_nftables = name == "len" && path_.size() > 1 && path_[1] == "prefix";
-      if (is_of_nftables || is_heading(name, kSizeHeadings)) return join_entry(text, size);
-      if (is_heading(name, kVagueSizeHeadings) && parse_list_entry(size).empty() && is_network(text, size)) {
-        throw InputError(
-            "does the field {} give the size of the network at {}? Rename it to prefix_length if so, or "
-            "remove it",
-            quote(name), text);
-      }
+      if (is_of_nftables || is_heading(name, kSizeHeadings)) return Length{name, size, false};
+      if (is_heading(name, kVagueSizeHeadings) && !is_entry(size) && (!vague || is_network(address, size)))
+        vague = {name, size, true};
     }
-    return text;
+    return vague;
+  }
+
+  /// Only a clear name that every entry bears out will do. A host's record may name the network that it is
+  /// in.
+  static bool has_lengths(const Path& path, const Field& field, bool is_named) {
+    if (!field.is_vague && field.votes.unlike == 0) return true;
+    if (field.votes.suggest_lengths()) {
+      throw InputError(
+          "does the field {} give the size of each network in {}? If so, name it prefix_length and give each "
+          "network's first address, or else remove it",
+          quote(field.length_name), name_of(path));
+    }
+    if (field.is_vague || is_named) return false;
+    throw InputError(
+        "the fields {} and {} make no networks; name the first with --column for single addresses",
+        name_of(path), quote(field.length_name));
   }
 
   void add(Field& field, std::string_view text) {
     const std::vector<Prefix> entry = parse_list_entry(text);
     if (entry.empty() && !text.empty() && !field.stray) field.stray = text;
     field.prefixes.insert(field.prefixes.end(), entry.begin(), entry.end());
+    field.networks.insert(field.networks.end(), entry.begin(), entry.end());
     check_prefix_count(prefix_count_ += entry.size());
   }
 
