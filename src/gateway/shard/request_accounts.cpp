@@ -44,6 +44,7 @@ Account account_in(const proxy::Field& field, const TraitKey& key) {
   Account account{digest, digest, !token.starts_with("CN=") && token.find(",CN=") == std::string_view::npos};
   if (token.size() < field.value.size() && proxy::starts_ignoring_case(field.value, "Basic"))
     add_spellings_of_basic(account, token, key);
+  if (!account.is_proof) account.allowance = ~account.allowance;  // or it would spend that certificate's
   if (field.is("Signature") || !proxy::holds_token(field)) account.allowance = 0;
   return account;
 }

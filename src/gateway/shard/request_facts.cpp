@@ -76,7 +76,8 @@ bool RequestFacts::has_header(std::string_view name, std::string_view pattern, b
     return reads_as(field.name, name) && rules::matches_pattern(pattern, field.value);
   };
   if (pattern == "*" && is_always_added(name)) return was_sent(fits);
-  return std::ranges::any_of(query_.head->fields, fits) || (!allows && std::ranges::any_of(removed_, fits));
+  return std::ranges::any_of(query_.head->fields, fits) ||
+         (!allows && !is_of_certificate(name) && std::ranges::any_of(removed_, fits));
 }
 
 bool RequestFacts::lacks_header(std::string_view name, bool allows) const {
