@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -123,7 +124,7 @@ std::string list_name(std::string_view text) {
   return absl::AsciiStrToLower(std::string(text));
 }
 
-Book::Book() : names_{std::string(kMeshList), std::string(kProtectedList)} {}
+Book::Book() : names_{std::string(kMeshList), std::string(kProtectedList)}, suspended_(key_is_less) {}
 
 void Book::name_list(ListId id, const std::string& name) {
   names_.resize(std::max<size_t>(names_.size(), id.value + 1));
@@ -149,12 +150,33 @@ PrefixSet Book::partners() const {
 }
 
 Pages Book::replay(const Pages& stored) {
-  return apply(read_all(stored.pages)).served;
+  std::vector<Record> changes = read_all(stored.pages);
+  add_woken(changes);
+  return apply(changes).served;
+}
+
+/// A version that 0.4.0 wrote ends a protection without repeating the blocks that then apply.
+void Book::add_woken(std::vector<Record>& changes) const {
+  const auto ends_protection = [](const Record& change) { return change.remove && protects(change.list); };
+  if (suspended_.empty() || std::ranges::none_of(changes, ends_protection)) return;
+  auto prefixes = protected_;
+  track_protection(prefixes, changes);
+  const PrefixSet protection = addresses_of(prefixes);
+  auto woken =
+      suspended_ | std::views::filter([&](const Record& it) { return !is_suspended(it, protection); });
+  std::vector<Record> all;
+  std::ranges::set_union(changes, woken, std::back_inserter(all), key_is_less);
+  changes = std::move(all);
 }
 
 Applied Book::apply(std::span<const Record> changes) {
-  if (track_protection(protected_, changes)) return table_.apply(changes, addresses_of(protected_));
-  return table_.apply(changes);
+  Applied applied = track_protection(protected_, changes) ? table_.apply(changes, addresses_of(protected_))
+                                                          : table_.apply(changes);
+  for (const Record& change : changes) {
+    suspended_.erase(change);
+    if (is_suspended(change, table_.protection())) suspended_.insert(change);
+  }
+  return applied;
 }
 
 Edited Book::edit(Edit edit, const Circumstances& circumstances) {

@@ -89,11 +89,13 @@ class Book {
   void complete(Edit& edit, const Circumstances& circumstances) const;
   void honour_protection(Edit& edit, Edited& result) const;
   void try_out(const Edit& edit, const Circumstances& circumstances, Edited& result);
+  void add_woken(std::vector<Record>& changes) const;
   Applied apply(std::span<const Record> changes);
 
   Table table_;
   std::vector<std::string> names_;  // by ListId
   std::set<std::pair<Prefix, ListId>> protected_;
+  std::set<Record, bool (*)(const Record&, const Record&)> suspended_;
 };
 
 }  // namespace seawall::rules
