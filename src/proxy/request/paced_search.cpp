@@ -10,7 +10,7 @@ bool is_inflated(const BodyMasker& body) {
 
 }  // namespace
 
-Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept) {
+Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept, bool is_skipped) {
   using Step = BodyMasker::Step;
   Pace& pace = request_.pace();
   if (worked_ && !pace.must_wait() && !pace.is_in_slice() && request_.stream().must_give_way(*worked_))
@@ -24,7 +24,7 @@ Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept) {
     }
     co_await fiber_.wait(Fiber::kNever);
   }
-  if (body.input_bytes() > earned_bytes_) pace.earn(body.input_bytes() - earned_bytes_);
+  if (!is_skipped && body.input_bytes() > earned_bytes_) pace.earn(body.input_bytes() - earned_bytes_);
   earned_bytes_ = body.input_bytes();
   const Instant began = Clock::now();
   const Step step = body.step();

@@ -12,7 +12,8 @@ class PacedSearch {
 
   /// One step, in its turn. A costly search fails once its client has left. With `is_kept`, a retry may want
   /// the result, so it fails only if the body is also inflated, and its source has other work waiting.
-  Task<BodyMasker::Step> step(BodyMasker& body, bool is_kept);
+  /// With `is_skipped`, the client will not have to receive this part, so none of the work on it is free.
+  Task<BodyMasker::Step> step(BodyMasker& body, bool is_kept, bool is_skipped = false);
 
  private:
   Fiber& fiber_;

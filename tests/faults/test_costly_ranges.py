@@ -1,0 +1,33 @@
+"""One address asks for two bytes at the end of a long file, all of which must be searched, while others pay."""
+import threading
+import time
+from pathlib import Path
+
+from rig.mesh import Mesh
+from rig.shell import background, require, spawn, until
+from test_costly_requests import ATTACKER, NGINX, assert_payments_are_on_time
+
+
+def test_ranges_far_into_a_file_make_nobody_late():
+    mesh, is_over = Mesh(cap=1000, own_applications=True), threading.Event()
+    Path("orders.txt").write_text("2027-01-08,order 12345,10.50,EUR\n" * 900_000)
+    Path("nginx.conf").write_text(NGINX.replace('return 200 "ok";', 'location /orders.txt { root .; } location / { return 200 "ok"; }'))
+    spawn("nginx", f"nginx -p {Path.cwd()} -c nginx.conf", "app-a")
+    mesh.up()
+
+    def fetch(client):
+        return client.ask("/orders.txt", method="GET", headers={"Range": "bytes=29000000-29000001"}, timeout=60)
+
+    def flood():
+        client = mesh.client(ATTACKER)
+        while not is_over.wait(0.25):
+            fetch(client)
+    require(fetch(mesh.client(ATTACKER)).body == b"EU", "the range was not served")
+    for _ in range(200):
+        background(flood)
+    try:
+        require(until(lambda: mesh.metrics("a1")["proxy_requests_in_flight"] >= 100, 20), "the searches did not begin")
+        time.sleep(5)
+        assert_payments_are_on_time(mesh, "pay")
+    finally:
+        is_over.set()
