@@ -22,6 +22,8 @@ Each decision is current unless it is marked as superseded.
 - [Two gateways at two origins failing together](ledger/two-voters-at-once.md)
 - [What the ledger cannot know](ledger/what-the-ledger-cannot-know.md)
 - [Who gets a stored answer, and which answers are stored](ledger/who-gets-a-stored-answer.md) (partly superseded)
+- [One search for a request's key](ledger/one-search-for-keys.md)
+- [Nothing is said of a key until the voters have stored it](ledger/stored-before-believed.md)
 
 ## The cap and fair admission
 
@@ -60,6 +62,10 @@ Each decision is current unless it is marked as superseded.
 - [Open connections after a reload](proxy/open-connections-after-a-reload.md)
 - [A server must pass a trial before a connection is reused after a body](proxy/trial-of-unread-bodies.md)
 - [Working in turns](proxy/working-in-turns.md)
+- [Costly work takes turns, by source](proxy/costly-work-takes-turns-by-source.md)
+- [One outcome for HTTP and gRPC](proxy/one-outcome.md)
+- [One table of servers](proxy/one-table-of-servers.md)
+- [What a restart waits for](proxy/what-a-restart-waits-for.md)
 
 ## Hiding addresses
 

@@ -9,18 +9,31 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [A restart while one of several servers was frozen broke the cap](cap-after-restart-with-a-frozen-server.md)
 - [One stopped nginx worker broke the cap](cap-behind-nginx.md)
 - [Closed sockets' requests arrived on top of the cap](cap-from-closed-sockets.md)
+- [Changing an origin's gateways forgot a frozen server's backlog](changed-gateways-forget-a-backlog.md)
+- [Health checks used up the cap, or came on top of it](checks-and-the-cap.md)
+- [Closed orphans held permits for a minute](closed-orphans-hold-permits.md)
 - [Event streams that their clients had closed kept their places for an hour](closed-streams-keep-places.md)
+- [Other nodes' copies of the unread count lagged](copies-of-the-count-lag.md)
 - [A crash beside a server that is off shrank the cap](crash-beside-a-server-that-is-off.md)
 - [A gateway asks for clients before its shards know that the application is healthy](door-opens-before-the-shards-know.md)
 - [Downloads of xz and bzip2 files held up every payment](downloads-hold-up-payments.md)
 - [Eviction reset a small merchant's uploads and answers](eviction-resets-honest-transfers.md)
 - [An idle origin refused a merchant's documents](finished-uploads-count-as-slow.md)
+- [`max_rps` and passthrough `max_connections` did not hold for the whole origin](fixed-parts-of-service-limits.md)
+- [The cap broke when a gateway forgot a frozen server](forgotten-server-breaks-the-cap.md)
 - [A full disk drew four warnings a second](full-disk-and-unconfirmed.md)
 - [A gateway past its peak answered nobody](gateway-collapses-past-its-peak.md)
+- [The cap broke when a frozen server with half-sent requests left DNS](half-sent-requests-leave-with-their-server.md)
 - [Idle bots shut clean clients out](idle-bots-and-a-rise.md)
+- [An idle mesh banned honest merchants](idle-mesh-bans-honest-merchants.md)
+- [Idle services took a busy one's requests in flight](idle-services-hold-descriptors.md)
+- [Idle gRPC streams were refused on an idle mesh](idle-stream-counts-as-an-upload.md)
+- [Limits that are parts of the cap followed one gateway's own share](limits-follow-the-own-share.md)
 - [`max_in_flight` did not hold](max-in-flight-exceeded.md)
 - [A merchant that never retried was banned when the mesh was full](merchant-banned-when-full.md)
+- [Listing a banned merchant in `partners` did not lift its ban](new-partner-stays-banned.md)
 - [Excess newcomers get 503 and not a reset (lessened, still open)](newcomers-refused-after-the-handshake.md)
+- [Detours were refused while gateways reloaded a rename in turn](no-detours-during-a-rename.md)
 - [After a crash, one long-poll kept the permits of every request that was cut off](one-orphan-keeps-every-permit.md)
 - [A flood past one service's limit shut out the others](one-services-flood-shuts-the-door.md)
 - [One address could fill a gateway's host with unread answers](one-source-fills-socket-buffers.md)
@@ -30,10 +43,16 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [One address took every WebSocket](one-source-takes-all-websockets.md)
 - [One address's slow uploads had others refused](one-source-uploads-hold-the-cap.md)
 - [A partner was evicted first](partner-evicted-first.md)
+- [Partners had no priority at a service's or a route's limit](partners-at-a-services-limit.md)
 - [A gateway that had been paused refused newcomers for 5 s](pause-shuts-the-door.md)
+- [A gateway that rebooted while a server was off never lent its share](rebooted-gateway-never-lends.md)
 - [After an outage, full cores leave the cap unused and make refusals late (open)](recovery-on-full-cores.md)
+- [A ban that the operator had removed still reset its address](removed-ban-lasts.md)
 - [Renaming an origin while adding a gateway passed its cap](renamed-origin-passes-its-cap.md)
 - [Replacing a gateway doubled the cap](replaced-gateway-doubles-cap.md)
+- [Replays shut the door of an idle origin](replays-shut-the-door.md)
+- [A site that restarted during an overload reset partners for up to 10 s](restarted-site-forgets-partners.md)
+- [`max_rps` passed twice its value, and `max_in_flight` several times its value](service-limits-are-exceeded.md)
 - [A shared address was refused by a gateway with sockets to spare (lessened, still open)](shared-address-refused-near-the-limit.md)
 - [A slow route can be refused below 1/(1+T) of the cap (open beside another service)](slow-route-refused-early.md)
 - [Stuck handlers, or long-polls by POST, took every permit](stuck-handlers-keep-permits.md)

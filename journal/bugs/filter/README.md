@@ -8,4 +8,6 @@ Most of these concern traffic for the site's own host, or interfaces that differ
 - [A forged flood at port 22 reached a site's kernel whole](forged-flood-at-a-host-port.md)
 - [A filter on a bridge or VLAN dropped parts of uploads](merged-packets-are-dropped.md)
 - [A reload that named another existing interface made a black hole](reload-filters-wrong-interface.md)
+- [A site refused new services once 64 had come and gone](removed-services-keep-their-places.md)
 - [A forger could give his SYN another's hash](syn-hashes-collide.md)
+- [Trusting one IPv6 address opened a site's host to its whole /64](trusted-address-opens-its-network.md)

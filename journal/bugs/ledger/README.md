@@ -3,6 +3,7 @@
 Most of these came from taking silence for proof: an empty or old disk, a changed setting or an incomplete export seemed to show that a payment had never run. Redirects that share one key caused many of the rest.
 
 - [An old export freed a charged key where payments are answered with 303](303-dates-no-export.md)
+- [Two merchants' equal keys clashed because of a service at another address](accounts-clash-in-a-neighbours-scope.md)
 - [Going down to one seat lost stored answers](answers-lost-on-shrinking.md)
 - [Answers that came after a change of voters were lost](answers-lost-on-voter-change.md)
 - [The controller waived the promise by itself](automatic-waiver.md)
@@ -21,6 +22,8 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A payment that ran before a declining status ran again](declining-statuses.md) (partly superseded)
 - [A gateway without answers refused keys at each change of voters](doubt-at-each-change-of-voters.md)
 - [A draining gateway would not vote, even to make a majority](draining-gateway-gives-up-vote.md)
+- [A snapshot passed for the true disk after a start on an empty one](empty-disk-erases-the-evidence.md)
+- [An expired outcome hid a later payment under the same key](expired-outcome-hides-a-later-payment.md)
 - [With the operator's clock ahead, an old export freed a charged payment](export-dated-by-another-clock.md)
 - [An export that lacked a path freed its keys](export-lacks-a-path-with-ids.md)
 - [An export that lacked an origin freed that origin's payments](export-lacks-an-origin.md)
@@ -31,31 +34,48 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Damaged stores of 0.1.0 were imported as if they had no keys](failed-imports-forget-keys.md)
 - [The follower of a redirect that was not stored was told to use a new key](follower-of-an-unstored-redirect-gets-422.md)
 - [The retry of a paid request was told to use a new key](follower-told-to-use-a-new-key.md) (partly superseded)
+- [A `force-change` that the manual called safe charged twice](force-change-hides-a-second-obstacle.md)
+- [`force-keys` gave up keys that gateways could still find](force-keys-gives-up-too-much.md)
 - [A `former_` line could go too soon after a move or an upgrade](former-line-goes-too-soon.md)
 - [`show` and `resolve` ignored a former scope](former-name-hides-keys.md)
 - [`former_name` turned `repeat_lost` off](former-name-stops-repeat-lost.md)
+- [A full disk erased the names of lost keys](full-disk-erases-names-of-lost-keys.md)
+- [A full disk erased the names of lost keys](full-disk-erases-notes.md)
 - [A full ledger disk never recovered](full-disk-never-recovers.md)
+- [A retry ran again under other `key_headers`](key-headers-change-unseen.md)
 - [A `ledger.key` that was replaced during the upgrade ran every paid key again](key-replaced-in-the-upgrade.md) (partly superseded)
 - [Putting a header first in `key_headers` forgot the keys](key-settings-forget-payments.md)
 - [The repeat of a request whose answer was over 1 MiB gets 409](large-answer-is-not-replayed.md)
 - [A repeat's large 409 or 5xx marked its key done](large-error-marks-repeat-done.md)
 - [Shrinking to one voter dropped the only good copies of answers](last-voter-lacks-answers.md)
+- [A cut-off gateway's error displaced an operator's answer](late-error-displaces-a-resolution.md)
+- [A cut-off gateway's error displaced the answer that an operator had supplied](late-error-displaces-supplied-answer.md)
 - [Without a majority, a keyed request was refused only after 3 s](late-refusal-without-a-majority.md)
 - [A `resolve` that was read late freed a later attempt](late-resolve-frees-a-later-attempt.md)
 - [A ledger command failed while payments ran](ledger-command-trusts-an-old-report.md)
 - [`ledger.key` stayed in a profile whose name got another role](ledger-key-stays-in-profile.md)
+- [A rate limiter's 429 to a repeat hid a lost outcome](limited-repeat-hides-a-lost-outcome.md)
+- [`ledger lost` left out keys while returning gateways copied](list-omits-keys-while-voters-copy.md)
 - [Clients that resolved a `Location` otherwise than libcurl got 422](location-is-resolved-otherwise.md)
 - [A lone gateway on a snapshot of its disk ran keys twice](lone-gateway-on-a-snapshot.md) (partly superseded)
 - [Replacing the only gateway in one edit stops keyed requests](lone-gateway-replaced-in-one-edit.md)
+- [Responses between 32 KiB and 1 MiB were thrown away](long-answers-are-rationed.md)
 - [A look-alike stood for the last success, and a charged key was freed](look-alike-stands-for-the-last-success.md)
 - [One of several voters never took back the answers that it had lost](lost-answers-stay-lost.md)
+- [`ledger lost` left out keys while returning gateways copied](lost-list-is-short-while-voters-copy.md)
 - [An export freed a payment whose end the asked gateway had missed](missed-loss-frees-running-payment.md)
 - [A moved gateway repeated lost requests at its new origin](moved-gateway-repeats-at-other-origin.md)
+- [A retry ran again after its host name changed both service and address](moved-name-misses-its-keys.md)
+- [A change of `account_header` stopped the keyed requests of a new name](new-accounts-stop-a-new-name.md)
 - [A wholly new set of nodes ran every key again](new-nodes-forget-keys.md)
 - [A key could be freed while its gateway might still send it](not-run-beside-a-frozen-gateway.md)
 - [A voter that returned after a retention brought finished payments back as lost](old-claims-return.md)
 - [A copy of an old export, or a short one without an origin, freed charged keys](old-export-frees-charged-keys.md)
 - [Two accounts' requests of 0.1.0 were resolved as one](old-keys-taken-for-twins.md)
+- [One source's long responses erase those of others](one-source-erases-stored-responses.md)
+- [One voter's stale error decided a key](one-voters-error-decides.md)
+- [Acknowledged payments ended as lost when a lone gateway's supervisor died](orphaned-shards-lose-outcomes.md)
+- [The retry of a charged payment was told that nothing ran](paid-key-is-told-nothing-ran.md)
 - [A keyed PUT could not follow a 301 or 302](put-cannot-follow-a-302.md)
 - [With quoted keys, a true export freed nothing](quoted-keys-date-no-export.md)
 - [A key raced from three origins was refused at all three](raced-key-all-refused.md)
@@ -65,32 +85,51 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One merchant's row resolved another's key](recipe-takes-other-merchants-key.md)
 - [A payment behind a redirect ran again before its retention had passed](redirect-expires-before-its-follower.md)
 - [Redirects that lead back to an earlier URL](redirects-that-lead-back.md)
+- [A refusal used up its key, and a new key got a conflict](refusal-outruns-its-release.md)
 - [`init` missed a rename when another service took the name](rename-passes-init.md)
+- [Renaming a retired origin gave it its vote back](renamed-origin-regains-its-vote.md)
 - [A repeat made an answered key look lost](repeat-loses-an-answered-key.md)
+- [`repeat_lost` sent one application's lost payments to another](repeat-lost-crosses-services.md)
 - [`repeat_lost` ran another request under a lost key](repeat-lost-runs-other-requests.md)
 - [An application's "in progress" became a payment's answer](repeat-lost-stores-in-progress.md)
+- [A payment ran twice after a cut-off gateway was started again on another host](replaced-host-sends-a-freed-request.md)
+- [A payment ran twice after its gateway was started on another host](replaced-host-still-sends.md)
 - [An answer with 200 fields could not be replayed](replay-of-200-fields.md)
 - [A replay with trailers was framed twice](replay-with-trailers-framed-twice.md)
 - [Replays escaped the worker's limit on memory](replays-escape-memory-limit.md)
+- [`resolve` confirmed an answer that only one voter had](resolution-on-one-voter.md)
+- [An answer that was supplied amid the reloads of a rename was never replayed](resolve-amid-a-rename.md)
+- [`resolve done` freed a key on full disks](resolve-frees-a-key-on-full-disks.md)
 - [Two things that `resolve KEY not-run` did not know](resolve-knows-too-little.md)
 - [`resolve` changed bytes that are not UTF-8](resolve-mangles-bytes.md)
+- [`resolve` replaced a stored success at a voter that had yet to copy it](resolve-replaces-an-uncopied-success.md)
 - [`resolve done` exited 0 and changed nothing](resolve-says-yes-and-does-nothing.md)
 - [A client that had paid behind a redirect, and started again, was told to use a new key](restart-behind-a-redirect-gets-422.md) (partly superseded)
 - [With one controller down, restarting a second ended the store](restart-removes-own-vote.md)
 - [A gateway brought back the roster of a lost store](roster-without-term.md)
+- [A key expired while its request was still running](running-key-expires.md)
 - [A running payment was called lost](running-payment-called-lost.md)
+- [A gateway that was cut off chose its scopes from an old record](scopes-from-a-stale-record.md)
+- [The manual's script freed an equal key of another service](script-ignores-the-service.md)
+- [A second new name was not claimed in its old scope](second-name-is-only-looked-up.md)
 - [A second rename within the retention passed `init`](second-rename-passes-init.md)
+- [`ledger show` called a paid key unused](show-calls-a-paid-key-unused.md)
 - [`ledger show` called a paid key unused](show-calls-a-typed-key-unused.md)
+- [`ledger show` called a payment answered that never ran](show-reports-a-neighbours-key.md)
 - [A very slow voter was worse than a dead one](slow-voter-returns-to-its-seat.md)
 - [Keys that a spreadsheet had rewritten were freed](spreadsheet-rewrites-keys.md)
+- [A returning voter told the retry of a paid request to use a new key](stale-error-advises-a-new-key.md)
 - [A gateway that was cut off replayed an error that had been set aside](stale-error-replayed.md)
 - [An old list freed a later attempt](stale-lost-list-frees-later-attempt.md)
 - [A clean stop threw away answers that no voter had](stop-throws-answers-away.md)
 - [An application's death in mid-upload freed the key](streamed-batch-runs-twice.md)
 - [An answer from `resolve` was replayed to another long request](supplied-answer-goes-to-another-body.md)
+- [A payment with a trailer got 422 when retried over the other HTTP version](trailer-case-mismatch.md)
 - [A new mesh refused all keys because a gateway's disk had served a trial](trial-disk-stops-a-new-mesh.md)
 - [A range whose two voters stopped together waited for both](two-voters-stop-together.md)
 - [Keys that were claimed and never sent stay lost after a power cut](unsent-keys-after-a-power-cut.md)
 - [A second restart forgot the unsent keys](unsent-keys-lost-by-second-restart.md)
+- [The upgrade from 0.3.0 lost the stored responses of clients that send `grpc-trace-bin`](upgrade-changes-the-digest-of-tracing-headers.md)
 - [An account header that the gateway removes was accepted](upgrade-drops-account-header.md)
+- [Two services' equal keys clashed for a retention after an upgrade](upgrade-makes-services-clash.md)
 - [A gateway with another mesh's disk stopped the ledger](used-disk-stops-the-ledger.md)

@@ -13,25 +13,54 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A capacity below the rules in force passed every check](capacity-below-the-rules.md)
 - [The capacity rose although a site had not restarted](capacity-rises-without-a-site.md)
 - [A site that was shut out did not say that it lacked a lease](cut-off-site-hides-its-lease.md)
+- [A decoy header or another spelling hid a blocked credential](decoy-hides-a-credential.md)
+- [A list's first entries were taken for titles](entries-taken-for-titles.md)
 - [Each change of leader made expiry up to 5 s late](expiry-late-after-leader-change.md)
+- [`explain` said that a blocked address passes during a hold](explain-ignores-a-hold.md)
 - [An export half-way through a restore emptied the saved plan](export-half-way-through-a-restore.md)
 - [Gateways went on protecting a partner that `sync` or `clear` removed](former-partner-stays-protected.md)
+- [A wide rule cut off every connection without force](guard-waived-for-wide-rules.md)
+- [A guess at the next column blocked 2.7 billion addresses](guessed-ranges.md)
+- [A rule on `Via` refused everybody](header-rules-see-the-rewritten-head.md)
+- [Idle values of a daily limit freed the busiest clients of another limit](idle-meters-evict-busy-ones.md)
+- [A list that took over 10 s to spread withdrew every site](large-list-withdraws-every-site.md)
 - [With one of two origins down, a change of leader withdrew every site](leader-change-withdraws-every-site.md)
+- [Networks whose length had its own field shrank to one address](lengths-in-other-fields.md)
+- [A limit passed nearly twice its number in one period](limit-passes-twice-its-number.md)
 - [Block lists were acknowledged with wrong or missing entries](list-columns-misread.md)
 - [A site without a lease served by old rules](lost-withdrawal-opens-the-gate.md)
 - [A lost write went unnoticed](lost-write-goes-unnoticed.md)
 - [A block of `::ffff:192.0.2.7` blocked nobody](mapped-address-blocks-nobody.md)
+- [The fixes to list files misread or refused files that 0.4.0 read rightly](neighbouring-cells-change-entries.md)
+- [Replacing ledger.key unblocked every blocked credential](new-ledger-key-unblocks-credentials.md)
 - [A rule's note can drive another operator's terminal](note-drives-the-terminal.md)
 - [`ledger lost` killed gateways of 0.2.0 during an upgrade](note-kills-old-gateway.md)
+- [A leader of 0.4.0 knows no suspended blocks](old-leader-and-suspended-blocks.md)
+- [A sync from an older profile removed a country's IPv6 networks](old-profile-drops-ipv6-networks.md)
+- [Ordinary exports were refused](ordinary-exports-refused.md)
+- [`//x/v1/tokens` passed a rule on `/v1/tokens`](path-that-begins-like-a-host.md)
+- [`rules add` took the brackets off a pattern](pattern-loses-its-brackets.md)
+- [`per address` did not limit an IPv6 host](per-address-misses-an-ipv6-host.md)
+- [Protecting a network deleted the blocks inside it](protection-deletes-blocks.md)
 - [A reader stopped rule writes](reader-blocks-rule-writes.md)
+- [A reader could withdraw every site or freeze the leader](readers-use-up-the-loop.md)
+- [Refused calls kept their places](refused-calls-leak-places.md)
 - [A refused restore had already deleted lists](refused-restore-changes-rules.md)
+- [Renaming a service lifted its request rules](rename-lifts-request-rules.md)
+- [Each restart of a gateway gave every client a new allowance](restart-renews-allowances.md)
+- [A restore ends blocks whose time should have stood still](restore-counts-an-outage.md)
 - [Ending a hold lifted every block for a moment](restore-lifts-every-block.md)
+- [A restore brought back rules that had expired](restore-revives-expired-rules.md)
 - [`rules resume` was confirmed before the hold that it was to end](resume-confirmed-before-the-hold.md)
 - [Retiring one of two gateways while a site was down ended acknowledgements](retired-gateway-blocks-acknowledgements.md)
 - [Rows of a spreadsheet were skipped as comments](rows-taken-for-comments.md)
+- [A rule kept the value of a header in `credential_headers`](rule-keeps-a-listed-credential.md)
 - [A site gave up for good when its filter refused a version](site-gives-up-after-refused-version.md)
+- [A gateway served by old request rules, or by none](stale-request-rules.md)
+- [A stranger could use up the limit of a merchant's certificate](stranger-spends-a-certificates-limit.md)
 - [A log that waited for the gateways' word grew without bound](unchecked-log-grows.md)
 - [`undo` overwrote later changes](undo-overwrites-later-change.md)
 - [A site went back when the gateways started last](version-falls-when-gateways-start-last.md)
 - [Just after an upgrade, a lost store passed for the real one](version-without-term.md)
 - [`rules list --within` found nothing in a mapped prefix](within-a-mapped-prefix.md)
+- [A write that a restore had removed was reported as acknowledged](write-retried-across-a-restore.md)

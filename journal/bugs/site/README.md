@@ -9,11 +9,16 @@ The usual cause is a site that went on announcing after it had lost something th
 - [A site announced on after its filter was taken off](filter-removed-black-hole.md)
 - [BIRD and its keeper, frozen together, were never replaced](frozen-bird-and-keeper.md)
 - [The guard for live clients missed rules with conditions](guard-misses-conditions.md)
+- [A site that gained IPv6 announced it before it could serve it](ipv6-is-announced-before-it-is-served.md)
+- [A site with many prefixes and Flowspec neighbours went dark](long-order-never-reaches-the-keeper.md)
 - [A site that missed a new knock key became a black hole](missed-knock-key-black-hole.md)
 - [A site stayed dark once its backhaul address was on another interface](moved-backhaul-address-darkens-site.md)
+- [IPv6 was never announced if the session came up before the address](next-hop-is-chosen-once.md)
 - [A replayed first handshake packet drew an answer](replayed-hello-is-answered.md)
 - [A restart killed a site whose password file was unreadable](restart-dies-on-password.md)
+- [A site's restart withdrew its Flowspec rules, and cut a graceful shutdown short](restart-drops-flowspec-and-farewells.md)
 - [A restart left the filter on a link that was taken out](restart-leaves-filter.md)
+- [A neighbour's shutdown message made a site believe that it took no IPv6](shutdown-message-is-taken-for-a-channel.md)
 - [Signals in a handover killed a site or cut its farewell short](signals-in-a-handover.md)
 - [A site that was cut off with the controller kept its route](site-with-controller-is-black-hole.md)
 - [A stalled disk and any order took a site dark](stalled-disk-darkens-site.md)

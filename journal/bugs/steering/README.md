@@ -14,24 +14,33 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [Sites were held back although that helped nobody](held-back-sites-stay-dark.md)
 - [An import replaced the later pin of a site that was down](import-replaces-a-later-pin.md)
 - [A leader that reloaded let a held-back site announce](leader-forgets-held-back-sites.md)
+- [A machine's drain could take the last IPv6 route, or overload its site](machines-drain-skips-the-forecast.md)
+- [A machine from a drained site drained the whole site that it joined](moved-machine-drains-its-new-site.md)
+- [A change of leader delayed the baseline's return by up to five minutes](new-leader-reads-old-ages.md)
 - [A new site or link began with a withdrawal's penalty](new-site-cannot-be-relieved.md)
 - [A flood that began in a long handover was not seen](no-load-in-a-handover.md)
 - [A store from an old disk drained every site](old-disk-drains-every-site.md)
 - [An export of 0.2.0 replaced the later pin of a site that was down](old-export-replaces-a-later-pin.md)
 - [A site obeyed the leader of a store that had been replaced](orders-without-term.md)
+- [sFlow from a site's own router hid its full uplink](own-routers-sflow-hides-a-flood.md)
 - [A new leader forgot the penalties of failures](penalties-lost-with-leader.md)
 - [A pin hid a drain that the store had lost](pin-hides-a-lost-drain.md)
 - [Pins got a route damped](pins-get-a-route-damped.md)
 - [Retiring a drained site spoiled the plan's backup](plan-backup-refused-after-retiring.md)
 - [`steering import` ignores unknown keys](plan-ignores-unknown-keys.md)
 - [Without sFlow the planner stopped planning after four minutes](planner-goes-deaf-without-sflow.md)
+- [The planner never relieved a site whose clients sent one request on each connection](planner-needs-reused-connections.md)
+- [Flowspec policers left the link full, and were never tightened](policers-leave-the-link-full.md)
 - [The posture did not come back after an overload that was no flood](posture-not-restored-after-failure.md)
 - [A new leader forgot when the posture was restored](reload-forgets-the-restore.md)
+- [Renaming a neighbour lifted its pin](renamed-neighbour-loses-its-pin.md)
 - [A site's restart was booked as a flap](restart-counts-as-flap.md)
 - [The posture came back into a flood that was still there](restore-under-flood-strands-link.md)
+- [A site that was down while a service was added became a black hole for it](returning-site-lacks-a-service.md)
 - [With sFlow every 20 s, a flood was seen 20 s late](sflow-blinds-planner.md)
 - [sFlow from an IPv6 neighbour, or from an agent without an address, was not heard](sflow-unheard.md)
 - [A flood of small frames was never seen as an overload](small-frames-never-overload.md)
 - [A leader with an older config erased a drain](stale-leader-lifts-drain.md)
+- [`undrain` did nothing for a drained machine that had become a site](undrain-misses-a-machine-that-became-a-site.md)
 - [An undrain did not bring back a link that the leader did not know](undrain-misses-unknown-link.md)
 - [On busy cores the worst 5 s use under 95% of the cap](worst-five-seconds-under-95.md)

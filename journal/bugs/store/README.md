@@ -9,6 +9,7 @@ An empty, old or foreign disk was taken for the current one, or a hung etcd was 
 - [Nodes ignored a forced store whose abandoned twin had resumed later](forced-store-unheeded.md)
 - [A disk from another mesh replaced the store](foreign-disk-replaces-the-store.md)
 - [A foreign disk could outrank a store that 0.2.0 had started](foreign-disk-ties-with-an-upgraded-store.md)
+- [A store that was founded by force was trusted until somebody objected](founded-store-is-trusted.md)
 - [A controller whose disk hung passed for serving](hung-disk-passes-for-serving.md)
 - [A hung etcd held up a resumption](hung-etcd-blocks-resumption.md)
 - [A controller that was left out once made no majority](left-out-controller-is-no-majority.md)
@@ -19,5 +20,6 @@ An empty, old or foreign disk was taken for the current one, or a hung etcd was 
 - [A controller that had run alone emptied the store](stray-founding-empties-the-store.md) (superseded)
 - [An acknowledged write that no gateway witnessed could be lost](unwitnessed-write-is-lost.md)
 - [Three running controllers had no store in the middle of an upgrade](upgrade-stalls-the-store.md)
+- [An old controller disk went unnoticed if gateways had not noted the version](version-noted-too-late.md)
 - [A gateway that had lost its disk made an empty store win](wiped-gateway-adopts-an-empty-store.md) (superseded)
 - [A command hung for a minute when its controller vanished](write-hangs-on-dead-controller.md)
