@@ -113,9 +113,10 @@ void UnreadCopies::tell(Instant now) {
     if (peer == nullptr || !peer->reachable) continue;
     const bool is_holder = ++holders[peer->role] <= kHoldersOfEachRole;
     const bool has_it = mesh.backlog_bytes(id, mesh::Topic::unread) == 0;
-    if (is_holder) on_record = std::min(on_record, sent && has_it ? sent->requests : 0);
+    const int held = !sent ? 0 : has_it ? sent->requests : std::min(sent->requests, sent->replaced);
+    if (is_holder) on_record = std::min(on_record, held);
     // The others get an empty record, so that none is left with an old one.
-    const Copy copy = is_holder ? Copy{revision_, requests} : Copy{};
+    const Copy copy = is_holder ? Copy{revision_, requests, held} : Copy{};
     if (!has_it || (sent && sent->revision == copy.revision)) continue;
     const std::string text = is_holder ? record_.SerializeAsString() : "";
     mesh.send_message(id, mesh::Topic::unread, as_bytes(keyring_.seal({}, binding_, text)));

@@ -29,6 +29,7 @@ class UnreadCopies {
   struct Copy {
     std::uint64_t revision = 0;  ///< Zero for an empty record.
     int requests = 0;
+    int replaced = 0;  ///< The number that its holder has until this one arrives.
   };
 
   void hear(const mesh::Peer& from, ByteView sealed);
