@@ -1,6 +1,8 @@
 #include "gateway/supervisor/resolver.hpp"
 
 #include <fmt/ranges.h>
+#include <netdb.h>
+#include <resolv.h>
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/io_context.hpp>
@@ -30,6 +32,14 @@ std::set<IpAddress> query(const std::string& name, std::optional<Tcp> family) {
   return addresses;
 }
 
+// The C library gives the verdict of the last source in nsswitch.conf. One that follows `dns`, such as
+// `myhostname`, makes a name server's failure look like a denial.
+void require_name_server(const std::string& name) {
+  std::array<unsigned char, NS_PACKETSZ> answer{};
+  if (res_search(name.c_str(), ns_c_in, ns_t_a, answer.data(), answer.size()) < 0 && h_errno == TRY_AGAIN)
+    throw Error("cannot resolve {}: the name server fails", name);
+}
+
 void require_any(const std::string& name, const std::set<IpAddress>& addresses) {
   if (addresses.empty()) throw Error("cannot resolve {}: it has no address", name);
 }
@@ -51,6 +61,7 @@ std::set<IpAddress> look_up_again(const std::string& name, const std::set<IpAddr
       std::ranges::copy_if(known, std::inserter(found, found.end()), is_of_family);
     }
   }
+  if (found.empty() && !known.empty()) require_name_server(name);
   return found;
 }
 
@@ -106,7 +117,9 @@ bool Resolver::poll(Instant now) {
       changed |= collect(text, name, now);
       changed |= !std::exchange(name.is_tried, true);
     }
-    if (name.denied_since && now - *name.denied_since >= kLongestDenial && !name.addresses.empty()) {
+    // A look-up that hangs does not repeat the denial.
+    const bool is_denied = name.denied_since && !name.answer.valid();
+    if (is_denied && now - *name.denied_since >= kLongestDenial && !name.addresses.empty()) {
       if (name.is_own) spdlog::warn("{} is no longer at {}", text, to_string(name.addresses));
       name.addresses.clear();
       changed = true;
