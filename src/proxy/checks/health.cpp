@@ -153,6 +153,7 @@ void HealthChecks::add_targets(const wire::Service& service, Targets& before,
       return one->finding.service == service.name() && one->finding.application == application;
     });
     if (old != before.end() && (*old)->manner == manner && (*old)->names == names) {
+      (*old)->host->doubt();
       targets_.push_back(std::move(*old));
       before.erase(old);
     } else {

@@ -77,6 +77,8 @@ std::optional<bool> HostChoice::judge(int status) {
   if (!is_settled_ && status / 100 == 4 && std::exchange(needs_https_, false)) return std::nullopt;
   is_settled_ |= status / 100 == 2;
   if (passed && !is_settled_) begin_trial();
+  is_in_doubt_ &= !passed;
+  if (is_known_ && !is_named_ && is_in_doubt_ && status / 100 == 4) begin_trial();
   is_known_ |= passed;
   if (is_known_) return passed;
   if (status >= 500) failing_.insert(name());

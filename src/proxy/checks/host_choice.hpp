@@ -33,6 +33,9 @@ class HostChoice {
   bool prefer(const std::string& name);
   /// Likewise, for a name that this application has passed with.
   void recall(const std::string& name) { is_known_ |= prefer(name); }
+  /// The application may have been renamed. Until the known name passes again, each 4xx fails the check and
+  /// gives another name a trial.
+  void doubt() { is_in_doubt_ = true; }
 
   /// Whether a check with name() passed, unless it tells nothing. `status` is 0 if there was no answer.
   std::optional<bool> judge(int status);
@@ -48,6 +51,7 @@ class HostChoice {
   bool serves_https_;
   bool needs_https_ = false;
   bool is_settled_ = false;
+  bool is_in_doubt_ = true;
   bool is_on_trial_ = false;
   bool is_guessing_ = false;
   size_t tried_ = 0;
