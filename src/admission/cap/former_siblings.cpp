@@ -7,7 +7,7 @@ namespace seawall::admission {
 std::uint32_t FormerSiblings::left_behind(const std::set<NodeId>& siblings) const {
   std::uint32_t unread = 0;
   std::uint32_t staying = 1;
-  for (const auto& [id, kept] : kept_) siblings.contains(id) ? ++staying : unread += kept;
+  for (const auto& [id, sibling] : siblings_) siblings.contains(id) ? ++staying : unread += sibling.kept;
   return (unread + staying - 1) / staying;
 }
 
@@ -20,10 +20,14 @@ std::uint32_t FormerSiblings::review(const config::MeshConfig& config, const Lea
     owed_ += unread;
     due_ = now + kStartDelay - kTickPeriod;  // just before the share can grow
   }
-  kept_.clear();
+  std::erase_if(siblings_, [&](const auto& entry) { return !terms.siblings.contains(entry.first); });
   for (const NodeId id : terms.siblings) {
-    const size_t home = home_share(origin, id);
-    kept_[id] = home - std::min(home, witness.bequest_of(id, terms.hash) * terms.siblings.size());
+    Sibling& sibling = siblings_[id];
+    // One that died before a reload made its last bequest on the earlier terms.
+    if (witness.bequest_of(id, sibling.terms) == 0)
+      sibling = {.terms = terms.hash, .home = home_share(origin, id), .heirs = terms.siblings.size()};
+    sibling.kept =
+        sibling.home - std::min(sibling.home, witness.bequest_of(id, sibling.terms) * sibling.heirs);
   }
   if (owed_ == 0) permits_ = allotment.permits();
   // While their reservations last they may still be sending, and nobody else has those permits.

@@ -17,13 +17,20 @@ class FormerSiblings {
                                      const Witness& witness, const Allotment& allotment, Instant now);
 
  private:
+  struct Sibling {
+    std::uint64_t terms = 0;  ///< Of its last bequest, as are the next two.
+    size_t home = 0;
+    size_t heirs = 0;
+    std::uint32_t kept = 0;  ///< The most that it may have unread.
+  };
+
   /// This gateway's part of what was kept by those that are not among `siblings`.
   [[nodiscard]] std::uint32_t left_behind(const std::set<NodeId>& siblings) const;
 
   NodeId self_;
   std::string origin_;
-  std::map<NodeId, std::uint32_t> kept_;  ///< The most that each sibling may have unread.
-  std::uint32_t permits_ = 0;             ///< Its allotment before they left.
+  std::map<NodeId, Sibling> siblings_;
+  std::uint32_t permits_ = 0;  ///< Its allotment before they left.
   std::uint32_t owed_ = 0;
   Instant due_;
 };
