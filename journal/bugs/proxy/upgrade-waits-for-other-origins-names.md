@@ -1,0 +1,9 @@
+# An upgrade from 0.4.0 waits for other origins' names (open)
+
+**Found by** a model tester. A gateway's name server did not answer queries for another origin's private zone. `seawall restart` from 0.4.0 held its clients for 10.2 s, and for 0.7 s if those queries were denied. All 60 payments were answered.
+
+**Cause.** A gateway serves only once it has tried every name, so that it can hide the addresses. 0.4.0 saved none.
+
+**Not fixed.** Serving sooner could show an address, and hiding is the brief's promise. The new program could look the names up and save them in its check before the hand-over. That was not tried.
+
+**Test.** `test_an_upgrade_does_not_wait_for_a_name_that_only_another_origin_can_resolve`.
