@@ -184,7 +184,8 @@ bool Http2Transport::withdraw_request() {
   if (!stream_.is_closed) {
     const size_t on_the_way = unacknowledged_bytes();
     if (on_the_way > 0 && (stream_.is_sent || on_the_way >= stream_.sent_bytes)) return false;
-    nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, stream_.id, NGHTTP2_CANCEL);
+    // After CANCEL, Node would tell its handler that the body has ended.
+    nghttp2_submit_rst_stream(session_.get(), NGHTTP2_FLAG_NONE, stream_.id, NGHTTP2_INTERNAL_ERROR);
   }
   taken_bytes_ = 0;
   return flush() == Io::done;

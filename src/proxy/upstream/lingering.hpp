@@ -22,6 +22,7 @@ class Lingering {
       lingering_ = &lingering;
       until_ = std::max(until_, until);
     }
+    [[nodiscard]] Instant until() const { return until_; }
 
    private:
     Lingering* lingering_ = nullptr;

@@ -22,6 +22,9 @@ constexpr Duration kBacklogNews = 250ms;
 constexpr size_t kMaxAttempts = 3;
 /// Each request over HTTP/2 brings a PING, and Jetty ends a connection at 128 of those in a second.
 constexpr Duration kBetweenPings = 10ms;
+/// Connections that must stay open past kMaxRest would pile up at their server, burst after burst. So beyond
+/// this many they are used again, although a request may then cross that server's close.
+constexpr size_t kMostStale = 8;
 
 /// Linux tries every even port before an odd one, so connect() takes 20 times as long once half are in use.
 /// From 6.8 on it takes the next free one for a socket with a range of its own. This range narrows nothing.
@@ -150,9 +153,12 @@ Pool::Link Pool::take_resting(Member& member, Instant now) {
 Pool::Link Pool::take_resting_http2(Member& member, Instant now) const {
   for (size_t place = member.resting.size(); place-- > 0;) {
     if (now < member.resting[place].link.taken + kBetweenPings && !is_mostly_used()) continue;
+    if (now >= member.resting[place].usable_until && place < kMostStale) continue;
     Resting found = std::move(member.resting[place]);
     member.resting.erase(member.resting.begin() + static_cast<std::ptrdiff_t>(place));
-    if (now < found.usable_until && found.link.stream->is_quiet()) return std::move(found.link);
+    const auto& stream = found.link.stream;
+    if (now < std::max(found.usable_until, stream.get_deleter().until()) && stream->is_quiet())
+      return std::move(found.link);
   }
   return {};
 }
@@ -251,9 +257,14 @@ void Pool::on_trial(const wire::BodyTrial& trial) {
 }
 
 void Pool::close_stale(Instant now) {
+  const auto is_spent = [now, has_room = !is_half_used()](const Resting& resting) {
+    const auto& stream = resting.link.stream;
+    return resting.usable_until <= now &&
+           (!has_room || stream.get_deleter().until() <= now || !stream->is_quiet());
+  };
   for (Member& member : members_) {
     end_trial(member, now);
-    std::erase_if(member.resting, [now](const Resting& resting) { return resting.usable_until <= now; });
+    std::erase_if(member.resting, is_spent);
   }
 }
 

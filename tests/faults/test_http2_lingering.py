@@ -1,0 +1,48 @@
+"""Connections to an HTTP/2 application stay open after a success. That must cost later requests nothing."""
+import time
+
+from rig.client import request_bytes, tally
+from rig.http2 import node_mesh, ran
+from rig.shell import require, together, until
+
+ONE_SHARD = "[gateway]\nworkers = 1\n"
+BATCHES = """
+require('http2').createServer().on('stream', (stream, head) => {
+  const note = words => head[':path'] == '/batch' && require('fs').appendFileSync('ran', words + '\\n');
+  let size = 0;
+  note('began');
+  stream.on('error', () => note('failed')).on('data', part => size += part.length).on('end', () => {
+    note('paid ' + size);
+    if (!stream.closed) stream.respond({}, {endStream: true});
+  });
+}).listen(process.argv[2]);
+"""
+
+
+def test_a_batch_that_is_broken_off_behind_a_success_never_looks_whole():
+    mesh, body = node_mesh(BATCHES, lines=ONE_SHARD), bytes(1_000_000)
+    client = mesh.client()
+    require(client.ask().status == 200, "the payment failed")
+    time.sleep(0.05)  # the gateway reuses no connection at once
+    client.sock.sendall(request_bytes("/batch", "batch", body)[:600_000])
+    require(until(ran, 10), "the batch did not begin")
+    client.close()
+    assert until(lambda: ran()[1:], 10) == ["failed"]
+    assert until(lambda: mesh.ask("/batch", "batch", body).label == "200", 10)
+    assert ran()[2:] == ["began", "paid 1000000"]
+
+
+FEW_CONNECTIONS = """
+const server = require('http2').createServer((request, answer) => request.resume().on('end', () => setTimeout(() => answer.end(), 300)));
+server.maxConnections = 100;
+server.listen(process.argv[2]);
+"""
+
+
+def test_bursts_do_not_use_up_a_servers_connections():
+    mesh, answers = node_mesh(FEW_CONNECTIONS, lines=ONE_SHARD), []
+    clients = [mesh.client() for _ in range(40)]
+    for _ in range(5):
+        answers += together(lambda client: client.ask(), clients)
+        time.sleep(1.5)
+    assert tally(answers) == {"200": 200}
