@@ -128,6 +128,12 @@ bool Supervisor::limits_sources() const {
   return !counts_only_ && !door_.closed() && !conditions_.withdrawn && !is_short_of_connections();
 }
 
+bool Supervisor::has_stand_in(Instant now) const {
+  return std::ranges::any_of(peers_, [now](const auto& entry) {
+    return entry.second.is_live(now) && !entry.second.report.withdrawn();
+  });
+}
+
 void Supervisor::record_traits(const Summary& summary, Instant now) {
   Tallies<TraitValue, Activity> sums;
   const auto record = [&](TraitValue value, const Activity& activity) {

@@ -69,6 +69,8 @@ class Supervisor {
   Sockets& sockets() { return sockets_; }
   [[nodiscard]] flows::Room room() const;
   [[nodiscard]] bool is_short_of_connections() const { return last_tick_ < filling_until_; }
+  /// Whether some other gateway, at any origin, takes new clients.
+  [[nodiscard]] bool has_stand_in(Instant now) const;
   [[nodiscard]] const Door& door() const { return door_; }
   [[nodiscard]] const Share& share() const { return share_; }
   /// Requests a second, without those of flooders.

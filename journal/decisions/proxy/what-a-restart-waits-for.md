@@ -13,6 +13,8 @@ Only the last design was built.
 | Hold only once | A download that began just as the door shut would be cut, and one slow payment would cost the others a 503 |
 | **Wait while serving, hold, and do both at most twice** | Chosen |
 
+If transfers outlast both holds and another gateway takes clients, [those clients are moved](../../bugs/proxy/restart-cut-overlapping-exports.md), for up to two more rounds.
+
 A shard's word that it is at rest can be out of date, since a request that was still arriving may claim its key a moment later. So shards first refuse such requests and report again, and only then park.
 
 A drain cannot fail. It waits for a claim beyond its 12 minutes, in its first stage if the claim is older than the drain.

@@ -11,8 +11,10 @@ constexpr Duration kTickPeriod = 10ms;
 constexpr Duration kLongestHold = 8s;
 /// And this long for other transfers. With the exec, it leaves time for an answer or a refusal within 2 s.
 constexpr Duration kFirstHoldForTransfers = 800ms;
-/// After this, they are cut.
+/// After this, their clients are moved to other gateways. Failing that, they are cut.
 constexpr Duration kLastHoldForTransfers = 4s;
+/// One for the responses that have begun, and one for those that ask their clients to move.
+constexpr int kWaitsForMoves = 2;
 /// For a site that is reachable, and loses most packets.
 constexpr Duration kLongestTelling = 2s;
 /// For the voter's resignation and the access log's last lines.
@@ -33,6 +35,7 @@ Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd
 void Departure::begin() {
   began_ = Clock::now();
   is_last_pass_ = has_slow_requests_ = false;
+  waits_for_moves_ = 0;
   enter(Stage::waiting);
   timer_.set(began_);
 }
@@ -64,6 +67,7 @@ void Departure::enter(Stage stage) {
   stage_ = stage;
   entered_ = Clock::now();
   supervisor_.set_shut(stage >= Stage::shutting);
+  supervisor_.set_leaving(stage != Stage::none && waits_for_moves_ > 0);
   if (stage == Stage::none) order(Order::RELEASE);
   if (stage == Stage::waiting) order(Order::NOTE);
   if (stage == Stage::shutting) spdlog::info("taking no new connections");
@@ -139,8 +143,13 @@ void Departure::follow_hold(const handover::Unfinished& left, Duration taken) {
     return;
   } else if (stage_ == Stage::sealing) {
     return enter(Stage::parking);
-  } else if (!left.has_transfers() || (is_last_pass_ && taken >= kLastHoldForTransfers)) {
+  } else if (!left.has_transfers()) {
     return enter(Stage::sealing);
+  } else if (is_last_pass_ && taken >= kLastHoldForTransfers) {
+    if (waits_for_moves_ == kWaitsForMoves || entered_ - began_ >= Drain::kLongestForTransfers ||
+        !supervisor_.can_move_clients())
+      return enter(Stage::sealing);
+    ++waits_for_moves_;
   } else if (is_last_pass_ || taken < kFirstHoldForTransfers) {
     return;
   }

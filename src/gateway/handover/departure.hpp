@@ -54,6 +54,7 @@ class Departure {
   Instant began_;
   Instant entered_;
   std::uint32_t attempt_ = 0;
+  int waits_for_moves_ = 0;
   bool is_last_pass_ = false;
   bool has_slow_requests_ = false;                   // so that a second hold would be as vain as the first
   std::map<size_t, handover::Unfinished> by_shard_;  // until it has parked

@@ -332,7 +332,8 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
 }
 
 void Supervisor::tick(Instant now) {
-  is_dismissed_ = dismissal_.is_in_force(now) || handlers_.lacks_request_rules();
+  is_dismissed_ =
+      dismissal_.is_in_force(now) || handlers_.lacks_request_rules() || (is_leaving_ && can_move_clients());
   if (servers_.poll(now)) share_setup();
   has_started_ |= shards_.ready_count() == shards_.size() && servers_.resolver().has_tried_all();
   advance_drain(now);

@@ -55,6 +55,9 @@ class Supervisor {
 
   /// For a hand-over. While it is shut, it takes no new client or guest.
   void set_shut(bool is_shut) { is_shut_ = is_shut; }
+  /// While it is leaving, and can_move_clients(), each client is asked to reconnect after its next response.
+  void set_leaving(bool is_leaving) { is_leaving_ = is_leaving; }
+  [[nodiscard]] bool can_move_clients() { return admission_.supervisor().has_stand_in(Clock::now()); }
   /// What keeps some request from running here. The words cross a hand-over.
   [[nodiscard]] const std::set<std::string>& lacks() const { return lacks_; }
   /// Whether it has started far enough to serve all that its predecessor could, here or on a detour.
@@ -117,6 +120,7 @@ class Supervisor {
   Dismissal dismissal_{node_};
   bool is_dismissed_ = false;
   bool is_shut_ = false;
+  bool is_leaving_ = false;
   std::set<std::string> lacks_;
   std::set<std::string> predecessor_lacked_;
   bool can_serve_ = false;

@@ -10,7 +10,9 @@ namespace {
 /// Streams that were reset count until their exchanges end. A client cannot know when that is.
 constexpr size_t kMostExchanges = kMostStreams + kMostStreams / 4;
 constexpr size_t kBytesPerWrite = size_t{64} << 10;
-constexpr size_t kMostWaitingBytes = size_t{1} << 20;
+/// Of frames that wait out a hold. The most lets every stream have a whole head and its first window.
+constexpr size_t kFreeWaitingBytes = size_t{1} << 20;
+constexpr size_t kMostWaitingBytes = kMostStreams * (kMaxHeadBytes + NGHTTP2_INITIAL_WINDOW_SIZE);
 constexpr Duration kLongestWaitForLull = 1s;
 /// To a PING or to the greeting.
 constexpr Duration kLongestWaitForAnswer = 5s;
@@ -149,7 +151,10 @@ void H2Connection::receive() {
     if (client.was_reset()) fail(Ending::broken);
     return;
   }
-  if (!is_held_ && !waiting_.empty()) feed(std::exchange(waiting_, {}), true);
+  if (!is_held_ && !waiting_.empty()) {
+    waiting_memory_.grow_to(0);
+    feed(std::exchange(waiting_, {}), true);
+  }
   for (bool may_read = true; stage_ < Stage::stopped;) {
     const size_t used = feed(client.input.view());
     client.input.consume(used);
@@ -157,7 +162,7 @@ void H2Connection::receive() {
     if (used > 0 || is_held_) arrival_.reset();
     if (!arrival_ && !is_held_ && !client.input.empty()) arrival_.emplace(Clock::now());
     const size_t before = client.input.view().size();
-    if (!may_read || waiting_.size() + before > kMostWaitingBytes) break;
+    if (!may_read || !may_keep(waiting_.size() + before)) break;
     const Io result = client.try_receive();
     if (result == Io::blocked) break;
     if (result != Io::done) return fail(result == Io::closed ? Ending::client_closed : Ending::broken);
@@ -178,7 +183,7 @@ size_t H2Connection::feed(std::string_view input, bool is_spelt_out) {
     if (!session().receive(rest.substr(0, NGHTTP2_CLIENT_MAGIC_LEN))) fail(Ending::broken);
     rest.remove_prefix(NGHTTP2_CLIENT_MAGIC_LEN);
   }
-  while (stage_ < Stage::stopped && waiting_.size() <= kMostWaitingBytes) {
+  while (stage_ < Stage::stopped && may_keep(waiting_.size())) {
     std::optional<FrameRun> run = first_frames(rest);
     if (!run) stop(Ending::flooding);
     if (!run || run->bytes.empty()) break;
@@ -219,6 +224,13 @@ std::string H2Connection::spell_out(const FrameRun& head) {
 bool H2Connection::must_wait(const FrameRun& run) const {
   return is_held_ && is_greeted_ && stage_ < Stage::closed &&
          (run.stream > last_stream_ || (run.type == NGHTTP2_GOAWAY && !waiting_.empty()));
+}
+
+// The streams that a hold waits for need the frames that lie behind those of new ones.
+bool H2Connection::may_keep(size_t bytes) {
+  return bytes <= kFreeWaitingBytes ||
+         (bytes <= kMostWaitingBytes &&
+          waiting_memory_.grow_to(bytes - kFreeWaitingBytes, HeldBytes::Need::can_do_without));
 }
 
 void H2Connection::settle_budget() {

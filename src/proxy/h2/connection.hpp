@@ -72,6 +72,7 @@ class H2Connection final : H2Session::Handler {
   /// Empty if the head ends the connection.
   std::string spell_out(const FrameRun& head);
   [[nodiscard]] bool must_wait(const FrameRun& run) const;
+  bool may_keep(size_t bytes);
   void settle_budget();
   void start_streams();
   void sweep();
@@ -98,6 +99,7 @@ class H2Connection final : H2Session::Handler {
   InputBuffer unsent_;
   std::string waiting_;             // frames of streams that came while it was held, spelt out
   std::optional<Arrival> arrival_;  // of a frame that has begun
+  HeldBytes waiting_memory_{context_, address_};
   Instant idle_since_ = Clock::now();
   Instant stage_since_ = idle_since_;
   Instant last_taken_;  // by the client's TCP, while more waits

@@ -13,8 +13,9 @@ namespace {
 
 using namespace std::string_view_literals;
 
-/// As much as a socket's buffer may hold. It opens again as DATA arrives, so no stream can starve another.
-constexpr std::int32_t kReceiveWindow = 4 << 20;
+/// It opens again as DATA arrives, so no stream can starve another. At least a quarter is open, which is
+/// more than the streams that wait out a hold can take.
+constexpr std::int32_t kReceiveWindow = 32 << 20;
 constexpr std::int32_t kFirstWindow = NGHTTP2_INITIAL_CONNECTION_WINDOW_SIZE;
 
 void submit_settings(nghttp2_session* session) {
