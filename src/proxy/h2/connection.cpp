@@ -338,6 +338,12 @@ void H2Connection::sweep() {
   const Instant now = Clock::now();
   for (const auto& stream : streams_) stream->sweep(now, is_exempt_);
   if (++sweeps_ % kSweepsForEachFrame == 0) charge_stalls();
+  // These may last an hour, and would take the places that the client counts on.
+  const auto is_heard_out = [](const auto& stream) {
+    return stream->channel().was_reset() && stream->phase() == Exchange::Phase::streaming;
+  };
+  if (std::cmp_greater_equal(std::ranges::count_if(streams_, is_heard_out), kMostExchanges - kMostStreams))
+    leave(Ending::finished);
   if (!unsent_.empty()) {
     const size_t left = link_.client.unacknowledged_bytes();
     if (std::exchange(unacknowledged_, left) != left) {
