@@ -1,19 +1,25 @@
-"""One address asks for two bytes at the end of a long file, all of which must be searched, while others pay."""
+"""One address has much of a long file searched and receives little of it, while others pay."""
+import contextlib
 import threading
 import time
 from pathlib import Path
 
+from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.shell import background, require, spawn, until
 from test_costly_requests import ATTACKER, NGINX, assert_payments_are_on_time
 
 
-def test_ranges_far_into_a_file_make_nobody_late():
-    mesh, is_over = Mesh(cap=1000, own_applications=True), threading.Event()
+def mesh_with_a_long_file():
+    mesh = Mesh(cap=1000, own_applications=True)
     Path("orders.txt").write_text("2027-01-08,order 12345,10.50,EUR\n" * 900_000)
     Path("nginx.conf").write_text(NGINX.replace('return 200 "ok";', 'location /orders.txt { root .; } location / { return 200 "ok"; }'))
     spawn("nginx", f"nginx -p {Path.cwd()} -c nginx.conf", "app-a")
-    mesh.up()
+    return mesh.up()
+
+
+def test_ranges_far_into_a_file_make_nobody_late():
+    mesh, is_over = mesh_with_a_long_file(), threading.Event()
 
     def fetch(client):
         return client.ask("/orders.txt", method="GET", headers={"Range": "bytes=29000000-29000001"}, timeout=60)
@@ -28,6 +34,23 @@ def test_ranges_far_into_a_file_make_nobody_late():
     try:
         require(until(lambda: mesh.metrics("a1")["proxy_requests_in_flight"] >= 100, 20), "the searches did not begin")
         time.sleep(5)
+        assert_payments_are_on_time(mesh, "pay")
+    finally:
+        is_over.set()
+
+
+def test_downloads_that_are_given_up_at_once_make_nobody_late():
+    mesh, is_over = mesh_with_a_long_file(), threading.Event()
+
+    def flood():
+        while not is_over.wait(0.25):
+            with contextlib.suppress(OSError), mesh.client(ATTACKER).connect() as link:
+                link.sendall(request_bytes("/orders.txt", body=b"", method="GET"))
+                link.recv(1)
+    for _ in range(400):
+        background(flood)
+    try:
+        time.sleep(6)
         assert_payments_are_on_time(mesh, "pay")
     finally:
         is_over.set()

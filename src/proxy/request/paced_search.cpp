@@ -30,6 +30,7 @@ Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept, bool is
   const Step step = body.step();
   const Duration worked = Clock::now() - began;
   pace.charge(worked);
+  unfinished_work_ = step == Step::done ? Duration() : unfinished_work_ + worked;
   worked_ = step == Step::went_on ? std::optional(worked) : std::nullopt;
   co_return step;
 }

@@ -9,6 +9,10 @@ namespace seawall::proxy {
 class PacedSearch {
  public:
   PacedSearch(Fiber& fiber, IncomingRequest& request) : fiber_(fiber), request_(request) {}
+  PacedSearch(const PacedSearch&) = delete;
+  PacedSearch& operator=(const PacedSearch&) = delete;
+  /// The search runs ahead of its client, so the work on a body that is given up was not free after all.
+  ~PacedSearch() { request_.pace().charge(unfinished_work_); }
 
   /// One step, in its turn. A costly search fails once its client has left. With `is_kept`, a retry may want
   /// the result, so it fails only if the body is also inflated, and its source has other work waiting.
@@ -19,6 +23,7 @@ class PacedSearch {
   Fiber& fiber_;
   IncomingRequest& request_;
   size_t earned_bytes_ = 0;
+  Duration unfinished_work_{};
   std::optional<Duration> worked_;  // by the last step, if another follows without a read
 };
 
