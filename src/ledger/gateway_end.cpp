@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "identity/profile.hpp"
+#include "ledger/key_owners.pb.h"
 
 namespace seawall::ledger {
 
@@ -104,6 +105,8 @@ void GatewayEnd::tick(Instant now) {
   count(mesh::kMainLane, claimant_->take_tally());
   availability_.tick(now);
   owners_.tick(now);
+  disk_shares_.note_disk(node_.self().id, station_.voter_status()->short_disk_bytes, now);
+  disk_shares_.tick(node_.config().ledger.answer_retention, now);
   brief_owners();
   surveys_.tick(now);
   claimant_->flush_soon();
@@ -120,10 +123,11 @@ void GatewayEnd::brief_owners() {
   briefing.set_trusts_secret(editions_.has_proof());
   briefing.set_is_available(available());
   briefing.set_is_stopping(is_stopping_);
+  for (const std::uint64_t source : disk_shares_.heavy_sources()) briefing.add_heavy_sources(source);
   std::string message = wrap(Kind::briefing, briefing);
   if (message == briefing_) return;
   briefing_ = std::move(message);
-  claimant_->live_owners().follow(briefing);
+  claimant_->follow(briefing);
   tell_shards(briefing_);
 }
 
@@ -136,7 +140,9 @@ void GatewayEnd::receive(const mesh::Peer& from, const Envelope& envelope) {
   claimant_->receive(from, envelope);
   if (envelope.kind == Kind::survey_reply) surveys_.receive(from.id, envelope.body);
   if (envelope.kind == Kind::sightings) {
-    owners_.receive(from.id, envelope.body);
+    const Sightings sightings = parse<Sightings>(envelope.body).value_or(Sightings());
+    owners_.receive(from.id, sightings);
+    disk_shares_.note_disk(from.id, sightings.short_disk_bytes(), Clock::now());
     brief_owners();
   }
   if (envelope.kind == Kind::tally && from.id == node_.self().id)
@@ -147,6 +153,7 @@ void GatewayEnd::count(mesh::LaneId lane, Tally tally) {
   if (tally.verdicts_size() != kVerdictCount) return;
   std::ranges::transform(verdicts_, tally.verdicts(), verdicts_.begin(), std::plus());
   dropped_answers_ += tally.dropped_answers();
+  for (const auto& [source, bytes] : tally.long_answer_bytes()) disk_shares_.count(source, bytes);
   claim_time_ += tally.claim_ns() * 1ns;
   for (const std::uint64_t edition : tally.editions()) editions_.note_use(edition, Clock::now());
   if (tally.has_found_key()) note_found_key();
@@ -276,7 +283,8 @@ void GatewayEnd::collect(node::Metrics& metrics) {
   metrics.counter("ledger_claim_seconds_total", "Time that winning claims waited for their majority.",
                   to_seconds(claim_time_));
   metrics.counter("ledger_dropped_answers_total",
-                  "Copies of long responses that a voter was too far behind to be sent.", dropped_answers_);
+                  "Long responses not sent to a voter that lagged, or over a source's share of a disk.",
+                  dropped_answers_);
   metrics.gauge("ledger_lost_outcomes", "Keys in this voter's ranges whose outcome is lost and not resolved.",
                 lost_outcomes());
   std::uint64_t pending = 0;

@@ -5,6 +5,7 @@
 #include "ipc/shard_pool.hpp"
 #include "ledger/claim/availability.hpp"
 #include "ledger/claim/claimant.hpp"
+#include "ledger/disk_shares.hpp"
 #include "ledger/keys/key_owners.hpp"
 #include "ledger/resolve/surveys.hpp"
 
@@ -71,6 +72,7 @@ class GatewayEnd {
   std::string logged_objection_;
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   std::uint64_t dropped_answers_ = 0;
+  DiskShares disk_shares_;
   Duration claim_time_{};  ///< Summed over the claims that won.
   std::map<mesh::LaneId, Tally> last_tallies_;
 };

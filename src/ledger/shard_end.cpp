@@ -48,7 +48,7 @@ void ShardEnd::start(const Briefing& briefing) {
 
 void ShardEnd::follow(const Briefing& briefing) {
   if (!claimant_) start(briefing);
-  claimant_->live_owners().follow(briefing);
+  claimant_->follow(briefing);
   if (briefing.trusts_secret()) claimant_->editions().weigh(KeyEditions::Evidence::enough);
   is_available_ = briefing.is_available();
   is_stopping_ = briefing.is_stopping();

@@ -2,11 +2,8 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, sh
 
 
@@ -21,7 +18,6 @@ def test_an_answer_can_be_supplied_for_a_response_that_was_withheld():
     assert (retry.label, retry.body, mesh.runs("order")) == ("201 replay", b"paid", 1)
 
 
-@pytest.mark.open_bug("nothing limits one source's share of the ledger's disk")
 def test_one_sources_long_responses_do_not_erase_those_of_others():
     mesh = Mesh(cap=100, extra="[ledger]\nretention_s = 300\n")
     sh("mount -t tmpfs -o size=256m tmpfs state-a1")
@@ -32,6 +28,5 @@ def test_one_sources_long_responses_do_not_erase_those_of_others():
         hog.ask("/pay?size=1000000", f"export-{n}")
         time.sleep(0.04)
     retries = tally(mesh.pay(keys, path))
-    with excused_if(set(retries) <= {"200 replay", "409 key_answer_withheld"}):
-        assert retries == {"200 replay": 10}
+    assert retries == {"200 replay": 10}
     assert {mesh.runs(key) for key in keys} == {1}

@@ -72,7 +72,7 @@ class SlowClaim : public Origins {
 
 TEST_F(SlowClaim, DoesNotDelayTheRefusalOfExcessNorUseUpItsKey) {
   ask_with_weight(admission::kFlooder);
-  admitter->check_deadlines(Clock::now() + admission::kLongWait);
+  admitter->check_deadlines(Clock::now() + admission::kLongWait, true);
   ASSERT_EQ(admitter->decided.queue.size(), 1);
   EXPECT_EQ(verdict().kind, Verdict::Kind::refuse);
   EXPECT_EQ(verdict().refusal, proxy::Refusal::over_cap);
@@ -86,7 +86,13 @@ TEST_F(SlowClaim, DoesNotDelayTheRefusalOfExcessNorUseUpItsKey) {
 
 TEST_F(SlowClaim, IsAwaitedForARequestThatFits) {
   ask_with_weight(0);
-  admitter->check_deadlines(Clock::now() + admission::kLongWait);
+  admitter->check_deadlines(Clock::now() + admission::kLongWait, true);
+  EXPECT_EQ(verdict().kind, Verdict::Kind::forward);
+}
+
+TEST_F(SlowClaim, IsAwaitedByAGatewayThatCouldNotFreeTheKey) {
+  ask_with_weight(admission::kFlooder);
+  admitter->check_deadlines(Clock::now() + admission::kLongWait, false);
   EXPECT_EQ(verdict().kind, Verdict::Kind::forward);
 }
 

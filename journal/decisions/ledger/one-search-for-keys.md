@@ -36,3 +36,9 @@ Adding one therefore ends the default's old use, which is then searched for a re
 
 Nothing shows a move in DNS between two default services that both stay. Nor is a key found if one edit renames a default service, moves it and drops its `client_ca`, and the step with `former_client_ca` is then skipped.
 Refusing there would stop all payments whenever an unrelated service with certificates is removed.
+
+Three ways to close the second were weighed by reading the code, and none was built.
+
+- Search the old scope. Its keys are hashed with the certificate's names, and a service without `client_ca` asks for no certificate.
+- Refuse only if the new service appeared as the old one went. The record has no date for a use's start, and replacing a service by an unrelated one looks the same.
+- Have `init` keep `former_client_ca` until it has been deployed. It does not see what gateways have loaded.

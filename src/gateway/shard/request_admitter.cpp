@@ -35,6 +35,12 @@ ledger::KeyedRequest keyed_request(std::string_view service, const proxy::Keyed&
           .holders = keyed.holders};
 }
 
+bool reaches_most_gateways(node::ShardNode& node) {
+  const size_t others =
+      std::ranges::count_if(node.mesh().peers(config::Role::gateway), &mesh::Peer::reachable);
+  return 2 * (others + 1) > node.config().gateways().size();
+}
+
 Refusal refusal_for(ledger::Verdict verdict) {
   switch (verdict) {
     case ledger::Verdict::running:
@@ -105,12 +111,12 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     claim();
   }
 
-  void check_deadline(Instant now) {
+  void check_deadline(Instant now, bool can_free_keys) {
     if (now < deadline_) return;
     if (!is_open_) return drop_claim();
     if (screened_.is_refusal()) return refuse_as_screened(now);
     admitter_.watched_.erase(this);
-    if (admission_.is_crowded(request_.service, screened_.weight)) refuse(Refusal::over_cap);
+    if (can_free_keys && admission_.is_crowded(request_.service, screened_.weight)) refuse(Refusal::over_cap);
   }
 
   void mark_sent(const Endpoint& application) override {
@@ -160,7 +166,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void report_answered(int status, std::optional<std::string> stored) override {
     report_received();
-    if (claim_) claim_->complete(stored, status);
+    if (claim_) claim_->complete(stored, status, request_.source.value);
     if (redirect_ && stored) redirect_->set_answer(std::move(*stored));
     close();
   }
@@ -383,7 +389,7 @@ RequestAdmitter::RequestAdmitter(node::ShardNode& node, admission::ShardEnd& adm
       router_(router),
       is_protected_(std::move(is_protected)),
       report_(report),
-      deadlines_(node.loop(), [this](Instant now) { check_deadlines(now); }) {}
+      deadlines_(node.loop(), [this](Instant now) { check_deadlines(now, reaches_most_gateways(node_)); }) {}
 
 std::unique_ptr<proxy::Ticket> RequestAdmitter::new_ticket() {
   return std::make_unique<Case>(*this);
@@ -467,8 +473,8 @@ std::string_view RequestAdmitter::name_of_site(std::uint32_t site) const {
   return member != nullptr ? std::string_view(member->name) : "";
 }
 
-void RequestAdmitter::check_deadlines(Instant now) {
-  for (auto next = watched_.begin(); next != watched_.end();) (*next++)->check_deadline(now);
+void RequestAdmitter::check_deadlines(Instant now, bool can_free_keys) {
+  for (auto next = watched_.begin(); next != watched_.end();) (*next++)->check_deadline(now, can_free_keys);
   if (!watched_.empty()) deadlines_.set(Clock::now() + kCheckPeriod);
 }
 

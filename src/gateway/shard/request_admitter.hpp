@@ -36,8 +36,9 @@ class RequestAdmitter final : public proxy::Admitter {
   proxy::Verdict judge_own(const proxy::Query& query) override;
   [[nodiscard]] std::string account_of(std::string_view credential) const override;
   [[nodiscard]] std::string_view name_of_site(std::uint32_t site) const override;
-  /// Refuses excess requests whose time is up while their keys are still being claimed. It calls this itself.
-  void check_deadlines(Instant now);
+  /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.
+  /// It calls this itself.
+  void check_deadlines(Instant now, bool can_free_keys);
   /// The requests that an application has had for 5 s, and has not begun to answer. Those that may last are
   /// left out.
   [[nodiscard]] size_t count_unanswered(Instant now) const;

@@ -24,10 +24,11 @@ class Claim::Holder {
   ~Holder() { settle(sent ? State::lost : State::released); }
 
   /// Only the first call has any effect.
-  void settle(State state, std::string_view answer = {}) {
+  void settle(State state, std::string_view answer = {}, std::optional<std::uint64_t> source = {}) {
     renewal_.unlink();
-    if (const auto claimant = std::exchange(claimant_, {}).lock()) claimant->settle(ticket_, state, answer);
-    if (twin) twin->settle(state, answer);
+    if (const auto claimant = std::exchange(claimant_, {}).lock())
+      claimant->settle(ticket_, state, answer, source);
+    if (twin) twin->settle(state, answer, source);
   }
 
   void mark_sent() {
@@ -82,8 +83,9 @@ void Claim::mark_unsent() {
   holder_->mark_unsent();
 }
 
-void Claim::complete(std::optional<std::string_view> answer, int status) {
-  holder_->settle(holder_->state_after(status, answer), answer.value_or(""));
+void Claim::complete(std::optional<std::string_view> answer, int status,
+                     std::optional<std::uint64_t> source) {
+  holder_->settle(holder_->state_after(status, answer), answer.value_or(""), source);
 }
 
 }  // namespace seawall::ledger

@@ -29,7 +29,9 @@ class Claim {
   void mark_unsent();
   /// Stores the answer, in any form that the proxy can replay. The client need not wait for that. Call it
   /// even if the client has left: its retry will want the answer. There is none if it is not to be kept.
-  void complete(std::optional<std::string_view> answer, int status = 200);
+  /// A long one counts towards the share of the disks that its client's `source` has.
+  void complete(std::optional<std::string_view> answer, int status = 200,
+                std::optional<std::uint64_t> source = {});
 
  private:
   class Holder;

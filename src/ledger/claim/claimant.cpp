@@ -330,9 +330,24 @@ void Claimant::look_up(const Key& key, Owner::OnFinding on_finding) {
   flush_.request();
 }
 
-void Claimant::settle(const Ticket& ticket, State state, std::string_view answer) {
-  const std::string sealed =
+void Claimant::follow(const Briefing& briefing) {
+  live_owners_.follow(briefing);
+  heavy_sources_.assign(briefing.heavy_sources().begin(), briefing.heavy_sources().end());
+}
+
+void Claimant::settle(const Ticket& ticket, State state, std::string_view answer,
+                      std::optional<std::uint64_t> source) {
+  std::string sealed =
       state == State::answered ? keyring_.seal(ticket.attempt.key, ticket.attempt.binding(), answer) : "";
+  if (source && sealed.size() > Outbox::kUsualAnswerBytes) {
+    if (std::ranges::binary_search(heavy_sources_, *source)) {
+      ++answers_over_share_;
+      state = State::done;
+      sealed.clear();
+    } else {
+      long_answer_bytes_[*source] += sealed.size();
+    }
+  }
   owner_.settle(ticket, state, sealed);
   // A copy that is freed makes room for the next follower's, and only a new one starts a new retention.
   for (Attempt redirect : ticket.redirects) {
@@ -372,7 +387,9 @@ Tally Claimant::take_tally() {
   Tally tally;
   for (std::uint64_t& count : verdicts_) tally.add_verdicts(std::exchange(count, 0));
   tally.set_claim_ns(std::exchange(claim_time_, {}) / 1ns);
-  tally.set_dropped_answers(owner_.take_dropped_answers());
+  tally.set_dropped_answers(owner_.take_dropped_answers() + std::exchange(answers_over_share_, 0));
+  for (const auto& [source, bytes] : std::exchange(long_answer_bytes_, {}))
+    (*tally.mutable_long_answer_bytes())[source] = bytes;
   tally.set_pending(owner_.pending());
   tally.set_has_found_key(std::exchange(has_found_key_, false));
   for (const std::uint64_t edition : editions_.take_used()) tally.add_editions(edition);

@@ -34,6 +34,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   /// Call it when the config has changed.
   void configure();
   void follow(const Roster& roster);
+  void follow(const Briefing& briefing);
   void receive(const mesh::Peer& from, const Envelope& envelope);
   /// Every kOwnerTick, unless it is idle.
   void tick(Instant now);
@@ -50,7 +51,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   /// It waits for a majority, even if one voter has an answer.
   void look_up(const Key& key, Owner::OnFinding on_finding);
   /// Encrypts the answer, if the state is answered.
-  void settle(const Ticket& ticket, State state, std::string_view answer = {});
+  void settle(const Ticket& ticket, State state, std::string_view answer = {},
+              std::optional<std::uint64_t> source = {});
   void mark_sent(const Ticket& ticket) { unsent_.remove(ticket.attempt); }
   void mark_unsent(const Ticket& ticket) { unsent_.add(ticket.attempt); }
   /// This process is about to end, so the next must be able to deliver its updates.
@@ -130,6 +132,9 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Ticker renewal_ticker_{loop_, kRenewalPeriod, [this](Instant) { renew_claims(); }};
 
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
+  std::map<std::uint64_t, std::uint64_t> long_answer_bytes_;  ///< By source, since the last tally.
+  std::uint64_t answers_over_share_ = 0;
+  std::vector<std::uint64_t> heavy_sources_;
   Duration claim_time_{};
   bool has_found_key_ = false;
   Lifetime lifetime_;

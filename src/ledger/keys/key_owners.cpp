@@ -35,8 +35,7 @@ void KeyOwners::report_now() {
   tick(Clock::now());
 }
 
-void KeyOwners::receive(NodeId from, std::string_view body) {
-  const Sightings sightings = parse<Sightings>(body).value_or(Sightings());
+void KeyOwners::receive(NodeId from, const Sightings& sightings) {
   ended_[from].insert(sightings.earlier_runs().begin(), sightings.earlier_runs().end());
   for (const Sightings::Run& seen : sightings.runs()) {
     Run& run = runs_[seen.run()];
@@ -78,6 +77,7 @@ void KeyOwners::tick(Instant now) {
     seen.mutable_generations()->Assign(run.generations.begin(), run.generations.end());
   }
   for (const std::uint64_t run : ended_[node_.self().id]) sightings.add_earlier_runs(run);
+  sightings.set_short_disk_bytes(station_.voter_status()->short_disk_bytes);
   peers.pop_back();
   const std::string message = wrap(Kind::sightings, sightings);
   for (const mesh::Peer& peer : peers) {

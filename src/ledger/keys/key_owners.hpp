@@ -13,6 +13,8 @@
 
 namespace seawall::ledger {
 
+class Sightings;
+
 constexpr const char* kUnknownGateway = "unknown";
 
 class KeyOwners {
@@ -33,7 +35,7 @@ class KeyOwners {
   /// One of this gateway's. Every earlier process with its index has ended.
   void note_shard(ipc::ShardId shard);
   void report_now();
-  void receive(NodeId from, std::string_view body);
+  void receive(NodeId from, const Sightings& sightings);
   void tick(Instant now);
 
   /// A run that nobody has heard for as long as a session lasts is left out.

@@ -334,7 +334,7 @@ void LogStore::tidy() {
   const Generation unarchived = store.first_unarchived();
   store.blob_files.expire(std::min(generation_of(store.state.blobs_begin), unarchived), names);
 
-  const std::uint64_t wanted = 2 * reserve + store.index.size_bytes() / Index::kMinFiles;
+  const std::uint64_t wanted = wanted_bytes();
   if (names.empty() && store.space.available < wanted) {
     store.blob_files.evict(wanted - store.space.available, unarchived, names);
     if (!names.empty() && before_eviction) before_eviction();
@@ -345,6 +345,17 @@ void LogStore::tidy() {
     for (const std::string& name : names) disk.remove(name);
     held.clear();
   });
+}
+
+std::uint64_t LogStore::wanted_bytes() const {
+  return 2 * reserve_bytes(open_->space.capacity) + open_->index.size_bytes() / Index::kMinFiles;
+}
+
+// The margin takes what is stored before all owners have heard.
+std::uint64_t LogStore::short_disk_bytes() const {
+  if (!open_) return 0;
+  const Disk::Space& space = open_->space;
+  return space.available < wanted_bytes() + 2 * reserve_bytes(space.capacity) ? space.capacity : 0;
 }
 
 std::uint64_t LogStore::spare_bytes() const {

@@ -59,6 +59,7 @@ class LogStore final : public Store {
   void finish_commit() override;
 
   bool has_room() override;
+  [[nodiscard]] std::uint64_t short_disk_bytes() const override;
   [[nodiscard]] std::uint64_t size_bytes() const override;
 
  private:
@@ -67,6 +68,8 @@ class LogStore final : public Store {
   void shed_expired(Disk::Listing& listing, Replay& last);
   /// What is free once all so far is committed and archived.
   [[nodiscard]] std::uint64_t spare_bytes() const;
+  /// With less than this free, it drops blobs.
+  [[nodiscard]] std::uint64_t wanted_bytes() const;
   void write_commit(bool may_overlap);
   void follow_commit(bool ends_generation);
   void prepare_next_table();

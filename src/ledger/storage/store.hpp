@@ -103,6 +103,8 @@ class Store {
   /// False while so little space is left that only claims already made should be finished. It counts what
   /// is not yet committed.
   virtual bool has_room() = 0;
+  /// The size of its disk if it drops blobs for want of space, or soon will. Otherwise 0.
+  [[nodiscard]] virtual std::uint64_t short_disk_bytes() const { return 0; }
   [[nodiscard]] virtual std::uint64_t size_bytes() const = 0;
 };
 

@@ -372,6 +372,7 @@ Voter::Status Voter::status() const {
   status.run = run_->self.run;
   status.runs = run_->book.runs();
   status.kept = kept_;
+  status.short_disk_bytes = store_.short_disk_bytes();
   status.holds_keys = run_->book.holds_keys();
   status.import_failed = run_->book.import_failed();
   status.ledger = follower.ledger();

@@ -32,6 +32,7 @@ class Voter {
     std::vector<std::uint64_t> runs;  ///< As Book::runs().
     std::string disk_error;
     bool full = false;
+    std::uint64_t short_disk_bytes = 0;  ///< As Store::short_disk_bytes().
     bool import_failed = false;
     RangeSet ranges;  ///< In whose open terms it votes.
     RangeSet lacking_keys;
