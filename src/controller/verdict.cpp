@@ -13,15 +13,20 @@ using http::Json;
 using Nodes = std::vector<Json>;
 using Sentences = std::vector<std::string>;
 
-/// Empty if each family of addresses is announced somewhere.
+/// Empty if each family of addresses is announced somewhere. Peers count only in a mesh without transits.
 std::string describe_missing_routes(const Nodes& nodes) {
+  std::vector<Json> sessions;
+  for (const Json& node : nodes)
+    std::ranges::copy(field(node, "/bgp/sessions", Json::array()), back_inserter(sessions));
+  const auto is_transit = [](const Json& session) { return field(session, "/transit", true); };
+  const bool has_transits = std::ranges::any_of(sessions, is_transit);
+  std::erase_if(sessions, [](const Json& session) { return !field(session, "/exporting", false); });
+  if (sessions.empty()) return "no site announces";
   std::set<std::string> lacking;
-  for (const Json& node : nodes) {
-    for (const Json& session : field(node, "/bgp/sessions", Json::array())) {
-      if (field(session, "/exporting", false)) lacking.insert(field<std::string>(session, "/lacks", ""));
-    }
+  for (const Json& session : sessions) {
+    if (is_transit(session) || !has_transits) lacking.insert(field<std::string>(session, "/lacks", ""));
   }
-  if (lacking.empty()) return "no site announces";
+  if (lacking.empty()) return "no site announces to a transit";
   return lacking.size() > 1 || lacking.contains("") ? "" : "no site announces " + *lacking.begin();
 }
 

@@ -265,8 +265,10 @@ class Site {
     node_.add_status("bgp", [this] {
       http::Json sessions = http::Json::array();
       for (const announce::Session& session : announcer_.sessions()) {
+        const config::Neighbour& neighbour = carrier_.self().neighbours[sessions.size()];
         sessions.push_back(
             {{"neighbour", session.neighbour},
+             {"transit", neighbour.relation == config::Relation::transit},
              {"established", session.established},
              {"exporting", session.exporting},
              {"lacks",

@@ -33,7 +33,7 @@ Renames find_renames(const Addresses& before, const Addresses& after) {
   return renames;
 }
 
-/// All at once, since names may have been swapped.
+/// All at once, since names may have been swapped. What a new name's last bearer left behind is dropped.
 void rename_keys(json& object, const Renames& renames) {
   json moved = json::object();
   for (const auto& [from, to] : renames) {
@@ -41,7 +41,19 @@ void rename_keys(json& object, const Renames& renames) {
     moved[to] = object.at(from);
     object.erase(from);
   }
+  for (const auto& [from, to] : renames) object.erase(to);
   object.update(moved);
+}
+
+/// A site refuses orders whose stamp for a name has fallen, so a removed neighbour's stays if it is higher.
+void rename_stamps(json& stamps, const Renames& renames) {
+  const auto rank = [](const json& stamp) { return std::pair(stamp.at("term"), stamp.at("count")); };
+  const json before = stamps;
+  rename_keys(stamps, renames);
+  for (const auto& [from, to] : renames) {
+    if (!before.contains(to) || renames.contains(to)) continue;
+    if (!stamps.contains(to) || rank(stamps.at(to)) < rank(before.at(to))) stamps[to] = before.at(to);
+  }
 }
 
 }  // namespace
@@ -70,7 +82,11 @@ json follow_renames(json saved, const Addresses& before, const Addresses& after)
   const Renames sites = find_renames(under("", before), under("", after));
   json& stamps = saved.at("stamps");
   rename_keys(stamps, sites);
-  for (json& name : saved.at("drained")) name = new_name(sites, name);
+  json drained = json::object();
+  for (const json& name : saved.at("drained")) drained[name.get<std::string>()] = true;
+  rename_keys(drained, sites);
+  saved.at("drained").clear();
+  for (const auto& entry : drained.items()) saved.at("drained").push_back(entry.key());
   Renames links;
   for (const auto& [old_site, unused] : under("", before)) {
     const std::string site = new_name(sites, old_site);
@@ -78,7 +94,7 @@ json follow_renames(json saved, const Addresses& before, const Addresses& after)
     const std::string prefix = site + "/";
     const Addresses had = under(old_prefix, before);
     const Renames neighbours = find_renames(had, under(prefix, after));
-    if (stamps.contains(site)) rename_keys(stamps.at(site), neighbours);
+    if (stamps.contains(site)) rename_stamps(stamps.at(site), neighbours);
     for (const auto& [name, also_unused] : had)
       links[old_prefix + name] = prefix + new_name(neighbours, name);
   }

@@ -93,7 +93,7 @@ void Scheduler::on_report(SiteIndex site, SiteReport report, Instant now) {
   // Until all sites have had time to report, none is known to be the last resort.
   const bool is_early = now - started_ < kSilenceMeansDown;
   const std::string& name = layout_->sites[site].name;
-  if (could_wait && (is_early || has_up_to_date_transit(now))) {
+  if (could_wait && (is_early || can_do_without(site, now))) {
     if (std::exchange(state_.held_back[name], unknown_to(site)) != unknown_to(site)) ++revision_;
   } else if (!is_early) {
     revision_ += state_.held_back.erase(name);
@@ -105,7 +105,7 @@ void Scheduler::on_standbys_loads(SiteIndex site, std::vector<LinkLoad> loads, I
   if (!heard.at || now - *heard.at >= kSilenceMeansDown) heard.report.loads = std::move(loads);
 }
 
-bool Scheduler::has_up_to_date_transit(Instant now) const {
+bool Scheduler::can_do_without(SiteIndex stale, Instant now) const {
   ExportActions orders = state_.orders(*layout_);
   for (size_t link = 0; link < orders.size(); ++link) {
     const SiteIndex site = layout_->links[link].site;
@@ -113,8 +113,14 @@ bool Scheduler::has_up_to_date_transit(Instant now) const {
         !heard_[site].report.up_to_date.contains(link - layout_->sites[site].links.front()))
       orders[link] = ExportAction::withdraw;
   }
-  return std::ranges::any_of(
-      announce::kFamilies, [&](announce::Families family) { return sure_transits(orders, family, now) > 0; });
+  announce::Families missing = 0;
+  for (const announce::Families family : announce::kFamilies)
+    missing |= sure_transits(orders, family, now) == 0 ? family : 0;
+  const std::vector<LinkIndex>& links = layout_->sites[stale].links;
+  return missing != (announce::kIpv4 | announce::kIpv6) && std::ranges::none_of(links, [&](LinkIndex link) {
+           return layout_->links[link].transit && heard_[stale].report.usable[link - links.front()] &&
+                  (missing & ~lacking_on(link)) != 0;
+         });
 }
 
 void Scheduler::presume_alive(SiteIndex site, Instant at) {

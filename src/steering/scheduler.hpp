@@ -119,7 +119,8 @@ class Scheduler {
 
   /// What neighbours hold: the orders, but for links that are down.
   [[nodiscard]] ExportActions announced(Instant now) const;
-  [[nodiscard]] bool has_up_to_date_transit(Instant now) const;
+  /// Whether some site that is up to date has a transit, and one does in each family that `stale` offers.
+  [[nodiscard]] bool can_do_without(SiteIndex stale, Instant now) const;
   void gather_evidence(Instant now);
   [[nodiscard]] bool wants_shaping(Instant now) const;
   [[nodiscard]] bool is_left_to_shaping(const LoadSample& sample) const;

@@ -1,0 +1,9 @@
+# Status says calm while the provider drops every reply
+
+**Found by** a model tester. The router dropped packets from the service's prefix, as a provider's filter on sources does. All 85 payments timed out, at 15 a second, and status said calm.
+
+**Cause.** SYNs that never complete count only towards a SYN flood, and so few are none.
+
+**Open.** No fix was tried. It must tell such clients from scanners at an idle mesh.
+
+**Test.** `test_status_is_not_calm_while_the_provider_drops_every_reply`, expected to fail.

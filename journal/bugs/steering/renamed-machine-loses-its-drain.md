@@ -1,0 +1,9 @@
+# A renamed machine loses its drain
+
+**Found by** a model tester. One of a site's two machines was drained, stopped, renamed and started. It announced at once.
+
+**Cause.** A machine's drain is kept by its name, and only sites and neighbours are followed by their addresses.
+
+**Open.** No fix was tried. `follow_renames` would need each machine's address.
+
+**Test.** `test_a_drained_machine_stays_drained_under_a_new_name`, expected to fail.
