@@ -69,6 +69,26 @@ TEST_F(Names, FollowsANameAndKeepsItsAddressesThroughBadAnswers) {
   EXPECT_THAT(resolver.addresses(kNamed), ElementsAre(kSecond));
 }
 
+TEST_F(Names, KeepTheirServersIfBrieflyDeniedOrMovedIntoTheMesh) {
+  Resolver resolver(look_up);
+  resolver.configure(mesh, {3}, now);
+  for (const auto& bad : {std::set<IpAddress>(), std::set{IpAddress::parse("203.0.113.1").value()}}) {
+    answer(resolver, std::set{kFirst});
+    {
+      const std::scoped_lock lock(server->mutex);
+      server->answer = bad;
+    }
+    for (int period = 0; period < 3; ++period, now += Resolver::kPeriod) {
+      EXPECT_TRUE(eventually([&, enough = server->questions + 3] {
+        resolver.configure(mesh, {3}, now);  // which asks again, though no time passes
+        EXPECT_FALSE(resolver.poll(now));
+        return server->questions >= enough;
+      }));
+      EXPECT_THAT(resolver.addresses(kNamed), ElementsAre(kFirst));
+    }
+  }
+}
+
 TEST_F(Names, LoseTheirServersIfDeletedOrMovedToUnusableAddresses) {
   Resolver resolver(look_up);
   resolver.configure(mesh, {3}, now);

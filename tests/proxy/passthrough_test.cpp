@@ -3,6 +3,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "proxy/request/arrival.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -154,16 +155,20 @@ TEST_F(Passthrough, AResetWaitsForAnEndThatPausesBeforeItReadsWhatWasAcknowledge
   }
 }
 
+// Both directions share one wait, which is far shorter than the idle timeout.
 TEST_F(Passthrough, AResetEndsItEvenWhileTheOtherEndReadsNothing) {
-  rig.set_up(setup(false, 2));
+  std::vector<Peer> others;
   for (const bool client_is_first : {true, false}) {
     auto [first, second] = connect();
     if (!client_is_first) std::swap(first, second);
     fill(first);
     first.reset();
-    EXPECT_TRUE(has_ended());
-    EXPECT_EQ(second.read_to_end(), Io::failed);
+    others.push_back(std::move(second));
   }
+  std::this_thread::sleep_for(proxy::kClientPatience);
+  EXPECT_TRUE(has_ended());
+  EXPECT_EQ(rig.with_server([](auto& it) { return it.take_counters().endings(proxy::Ending::broken); }), 2);
+  for (Peer& other : others) EXPECT_EQ(other.read_to_end(), Io::failed);
 }
 
 TEST_F(Passthrough, ARefusedClientIsResetAndReachesNoApplication) {
