@@ -6,4 +6,6 @@
 
 **Not fixed.** Serving sooner could show an address, and hiding is the brief's promise. The new program could look the names up and save them in its check before the hand-over. That was not tried.
 
+Two smaller changes were rejected by reading, and not built. Waiting only for its own origin's names, or for only 2 s, leaves an address unhidden when the name server is merely slow. Taking the other origin's word in place of the look-up misses an address that only this gateway's name server gives.
+
 **Test.** `test_an_upgrade_does_not_wait_for_a_name_that_only_another_origin_can_resolve`.
