@@ -3,16 +3,13 @@ import pytest
 
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from test_rule_evasion import account, enforce
-
-ONE_DIGEST = pytest.mark.open_bug("a rule's digest does not say whether it names a certificate or a header")
 
 
 @pytest.mark.parametrize("condition, header", [
     pytest.param("header Client-Cert-Subject '*shop*'", "Client-Cert-Subject", id="header"),
     pytest.param("path /pay per account", "X-API-Key", id="per_account"),
-    pytest.param("{account}", "X-API-Key", id="account", marks=ONE_DIGEST)])
+    pytest.param("{account}", "X-API-Key", id="account")])
 def test_a_stranger_spends_none_of_a_merchants_limit(condition, header):
     authority = certificate("merchants", authority=True)
     certificate("shop", "merchants")
@@ -20,5 +17,6 @@ def test_a_stranger_spends_none_of_a_merchants_limit(condition, header):
     enforce(mesh, f"limit 5 requests {condition.format(account=account(mesh, 'CN=shop'))} every 1h")
     assert [mesh.ask(headers={header: "CN=shop"}).status for _ in range(3)] == [200] * 3
     statuses = [mesh.client(identity="shop", service=1).ask().status for _ in range(6)]
-    with excused_if(statuses == [200] * 2 + [429] * 4):
-        assert statuses == [200] * 5 + [429]
+    assert statuses == [200] * 5 + [429]
+    if header == "X-API-Key":  # which an operator may have meant to limit
+        assert [mesh.ask(headers={header: "CN=shop"}).status for _ in range(3)] == [200, 200, 429]

@@ -6,6 +6,8 @@
 
 **Fix.** Rules on the certificate's headers see only the handshake. A header that spells a subject has an allowance of its own.
 
-**Open.** `limit N requests account DIGEST` for a subject is still spent by such a header. The digest does not say which it names, and an operator may have meant the header. A rule on `header Client-Cert-Subject` is safe.
+The digest in `limit N requests account DIGEST` does not say whether it names a certificate or a header. So the rule limits both, and the holder of the certificate has a separate meter.
 
-**Test.** tests/faults/test_forged_subjects.py. Its case `account` is expected to fail.
+**Cost.** An application that takes the same text from a certificate and from a header can get `N` of each. 0.4.0 uses the header's meter for both, so during an upgrade a certificate can get `N` at old gateways and `N` at new ones.
+
+**Test.** tests/faults/test_forged_subjects.py.

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <unistd.h>
 
+#include <bit>
+
 #include "gateway/request_rules.pb.h"
 #include "gateway/rule_meters.hpp"
 #include "gateway/shard/request_facts.hpp"
@@ -17,6 +19,14 @@ using rules::Action;
 bool is_new_request(const proxy::Query& query) {
   return query.head != nullptr && query.passage == nullptr && !query.refused_by &&
          !query.found_no_application;
+}
+
+/// Anyone can type a certificate's subject into a header, so its holder has meters of their own.
+bool names_certificate(const std::vector<RequestFacts::Condition>& conditions, const proxy::Query& query,
+                       const TraitKey& key) {
+  return std::ranges::any_of(conditions, [&](const RequestFacts::Condition& one) {
+    return one.account != 0 && one.account == key.account_of(query.subject);
+  });
 }
 
 }  // namespace
@@ -85,8 +95,10 @@ std::optional<proxy::Refusal> RequestJudge::judge(const proxy::Query& query, boo
     is_spared |= rule.action == Action::allow;
     if (is_spared || refusal || rule.action == Action::count) continue;
     if (rule.action == Action::limit) {
+      const std::uint64_t digest =
+          names_certificate(rule.conditions, query, key_) ? std::rotl(rule.digest, 1) : rule.digest;
       const auto has_room = [&](std::uint64_t value) {
-        RuleMeters::Meter& meter = meters_->meter_for(rule.digest ^ value);
+        RuleMeters::Meter& meter = meters_->meter_for(digest ^ value);
         limits.emplace_back(&rule, &meter);
         return meter.debt(now_ns) <= rule.allowance_ns - rule.cost_ns;
       };
