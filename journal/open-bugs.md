@@ -9,6 +9,11 @@
 | Keys | A retry runs again if every disk is lost and the operator [founds the mesh as a new one](decisions/ledger/founding.md) from an early snapshot of their own files |
 | Keys | A retry runs again if containers or virtual machines that make a majority are restored together, if a lone gateway is restored with every node that knew of its later keys, or if an upgrade from before 0.3.0 both replaces `ledger.key` and adds another mesh's disk |
 | Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bugs/ledger/chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
+| Keys | A retry runs again if its gateway cannot reach the voters for a whole retention while the request runs, or after `not-run` if a clone of that gateway's disk has taken its address |
+| Keys | A claim that was already sent when the links failed can get `key_held` without a majority's word. A lost key's name is lost if a voter's disk fills while it is down |
+| Restarts | A shard parses a changed CA file on its loop. A profile that is damaged while a restart waits still ends the successor |
+| Rules | Every withheld response writes a warning, without a limit. A rule may name a service that does not exist |
+| Applications | If all of a service's servers are replaced at once, a broken one can get requests until its first check ends. A Connect stream's error counts as a success |
 | Applications | If servers of different kinds answer at one address at once, [the trial](decisions/proxy/trial-of-unread-bodies.md) may see only the sound one. A payment behind an unread body can then get the other's error |
 | Hiding and security | `nft flush ruleset` on a site removes the table that keeps the mesh's addresses off its uplinks. A running daemon puts it back in about 0.2 s |
 | Hiding and security | An archive that changes, and keeps its size and strong validator, can escape the search of a far range. A client can keep eight reads of up to 1 GiB going at each worker by asking for far ranges |
@@ -56,3 +61,4 @@
 | `scenarios/failures` | Only 91 to 94% of the cap was used under excess demand |
 | `scenarios/http2.toml` | One HTTP/1.1 request waited 2.02 s during a gateway's hand-over, where promise 3 allows 2 |
 | `bench-gateway --only origin --gateways 10 --gateway-cores 21` | No request was answered in six runs. The benchmark may not wait long enough for 30 voters |
+| A machine's drain 3 s after a site's, with the whole mesh on one busy core | It was accepted, and left the site 160% full, although the forecast now counts that load |

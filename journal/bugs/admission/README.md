@@ -18,6 +18,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [A gateway asks for clients before its shards know that the application is healthy](door-opens-before-the-shards-know.md)
 - [Downloads of xz and bzip2 files held up every payment](downloads-hold-up-payments.md)
 - [Eviction reset a small merchant's uploads and answers](eviction-resets-honest-transfers.md)
+- [Distant nodes kept the bound on unread requests from rising](far-holders-stop-the-bound.md)
 - [An idle origin refused a merchant's documents](finished-uploads-count-as-slow.md)
 - [`max_rps` and passthrough `max_connections` did not hold for the whole origin](fixed-parts-of-service-limits.md)
 - [The cap broke when a gateway forgot a frozen server](forgotten-server-breaks-the-cap.md)
@@ -29,6 +30,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Idle services took a busy one's requests in flight](idle-services-hold-descriptors.md)
 - [Idle gRPC streams were refused on an idle mesh](idle-stream-counts-as-an-upload.md)
 - [Limits that are parts of the cap followed one gateway's own share](limits-follow-the-own-share.md)
+- [Permits stay held while any server is off (open)](margins-beside-a-server-that-is-off.md)
 - [`max_in_flight` did not hold](max-in-flight-exceeded.md)
 - [A merchant that never retried was banned when the mesh was full](merchant-banned-when-full.md)
 - [Listing a banned merchant in `partners` did not lift its ban](new-partner-stays-banned.md)
@@ -44,6 +46,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [One address's slow uploads had others refused](one-source-uploads-hold-the-cap.md)
 - [A partner was evicted first](partner-evicted-first.md)
 - [Partners had no priority at a service's or a route's limit](partners-at-a-services-limit.md)
+- [A passthrough service cannot use 95% of its cap (open)](passthrough-leaves-cap-unused.md)
 - [A gateway that had been paused refused newcomers for 5 s](pause-shuts-the-door.md)
 - [A gateway that rebooted while a server was off never lent its share](rebooted-gateway-never-lends.md)
 - [After an outage, full cores leave the cap unused and make refusals late (open)](recovery-on-full-cores.md)

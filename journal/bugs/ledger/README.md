@@ -15,6 +15,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A changed retry of a redirected request ran again](changed-retry-follows-a-redirect.md) (partly superseded)
 - [Adding or removing `client_ca` forgot every key](client-ca-forgets-keys.md)
 - [A fresh copy of an export from just before a loss freed a charged key](copied-export-frees-charged-key.md)
+- [A cut-off gateway refused a request whose key it could not free](cut-off-gateway-refuses-amid-a-claim.md)
 - [Keys that an export had cut short or encoded were freed](cut-or-encoded-keys-freed.md)
 - [One bad bit made the last copy of the ledger discard itself](damage-after-shrinking.md)
 - [One damaged answer stopped a lone gateway](damaged-answer-stops-lone-gateway.md)

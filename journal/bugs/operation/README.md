@@ -10,7 +10,10 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [No critical alert when every site is dead, disks are full, or a gateway has no sockets](alerts-miss-outages.md)
 - [The API closed without an answer on bad input](api-closes-without-a-word.md)
 - [A JSON body within the limit froze a daemon](big-json-freezes-daemon.md)
+- [Status says calm while the backhaul drops long packets](calm-while-long-packets-are-dropped.md)
 - [Status said calm while nobody could connect](calm-while-nobody-can-connect.md)
+- [Status says calm while the provider drops every reply](calm-while-replies-are-dropped.md)
+- [Status said calm while only peers had a route](calm-with-only-peers.md)
 - [`check` misjudges some access logs](check-misjudges-logs.md)
 - [`check` fails every file on a machine without D-Bus](check-needs-dbus.md)
 - [`check` passes, and the gateway cannot start](check-passes-and-start-fails.md)
@@ -33,6 +36,7 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [The kernel's killing one child for memory stops the whole node](one-oom-kill-stops-the-node.md)
 - [A command reports success although its output is lost](output-lost-with-success.md)
 - [A paused shard was killed after 3 s, and not the promised 15](paused-shard-is-killed-early.md)
+- [A monitor's probes count as failed TLS handshakes](probes-count-as-failed-handshakes.md)
 - [A purge deletes files that are only mounted in its folders](purge-enters-mounts.md)
 - [A purge leaves the keys, and leaves the unit enabled](purge-leaves-keys.md)
 - [A gateway that was removed before it was stopped refused requests and stranded keys](removed-gateway-is-cut-off.md)

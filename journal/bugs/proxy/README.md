@@ -12,13 +12,18 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A large keyed gRPC call ran twice if its client broke off behind a message](broken-off-call-ran-twice.md)
 - [A keyed gRPC call stays running after its server has lost power](call-outlives-its-servers-power.md)
 - [A gRPC call that was cancelled before the server's metadata ran on](calls-were-not-cancelled-before-metadata.md)
+- [A broken-off upload looked whole to a Node application, and its retry ran again](cancel-looked-like-the-end-of-a-body.md)
+- [Cancelled keyed streams blocked their HTTP/2 connection](cancelled-keyed-streams-blocked-their-connection.md)
+- [Checks kept a name that the application no longer accepted](checks-keep-a-refused-name.md)
 - [Some fields that name a client's address could be forged](client-address-in-other-fields.md)
 - [The application's complaint about a cut upload was stored](cut-upload-error-stored.md)
 - [A cut upload's retry was acknowledged, and never arrived](cut-upload-replayed-as-accepted.md)
 - [A payment loses its response if its client's network dies](dead-client-loses-its-stored-answer.md)
+- [A client whose deadlines pass in a restart's hold is taken for a flooder](deadlines-in-a-hold-look-like-a-flood.md)
 - [A payment ran after its client had been told 503](declined-detour-runs-later.md)
 - [A detour went by one gateway's description](detour-trusts-one-gateway.md)
 - [A failure of DNS stopped the service, and a deleted name did not](dns-failure-and-denial-look-alike.md)
+- [A failure of DNS could still pass for a denial](dns-failure-taken-for-denial.md)
 - [A clean stop cut a slow export that had no length](drain-cuts-an-answer-without-a-length.md)
 - [A clean stop cut detoured uploads, and downloads that their application paced](drain-cuts-guests-and-exports.md)
 - [A drain cut the answer of a payment that ran](drain-cuts-slow-reader.md)
@@ -40,11 +45,13 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [The health check's search for a `Host` shut working origins](health-check-loses-its-host.md)
 - [An application that forces HTTPS always passed its health check](health-check-redirected-to-https.md)
 - [A slow compressed answer got 504, but only on a detour](held-answer-times-out-on-a-detour.md)
+- [A restart reset a busy HTTP/2 connection](hold-blocked-the-streams-it-waited-for.md)
 - [A half-closed link, or a client that read nothing, held a restart for 11 minutes](idle-clients-hold-up-restart.md)
 - [A keyed gRPC call is cancelled 75 s after its client gives up](keyed-call-is-cancelled-behind-its-client.md)
 - [A killed worker's clients read end-of-file](killed-worker-ends-in-order.md)
 - [WebSockets and links whose clients were behind, or out of hearing, were reset](lagging-links-taken-for-idle.md)
 - [Refusals took 9 s when servers lost power](late-refusal-when-servers-are-off.md)
+- [Idle connections piled up at an HTTP/2 application until it took no more](lingering-connections-piled-up.md)
 - [Any local user could fill a daemon's memory](loopback-bodies-fill-memory.md)
 - [A payment lost its response after 100 interim responses](many-interim-responses.md)
 - [With over 50 services, bots aborted a gateway](many-services-crash-gateways.md)
@@ -67,6 +74,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A request runs behind a refusal that its client never read](request-behind-an-unread-refusal.md)
 - [A passthrough reset overtook acknowledged bytes](reset-overtakes-acknowledged-bytes.md)
 - [A restart among slow payments refused clients for 11 minutes, and then cut payments](restart-among-slow-payments.md)
+- [A restart cut overlapping exports, although another gateway had room](restart-cut-overlapping-exports.md)
 - [A restart or a drain cut keyed requests whose responses looked endless](restart-cuts-keyed-streams.md)
 - [Two habits of servers that cost answers](servers-habits.md)
 - [A sick server got payments, and its errors were stored](sick-server-gets-payments.md)
@@ -88,6 +96,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A reload took out a server that has a process for each connection](trial-pins-a-servers-processes.md)
 - [An answer that left a 200 KB body unread was not stored](unread-body-loses-its-answer.md)
 - [A body that a handler left unread spoiled another client's payment](unread-body-spoils-the-next-request.md) (superseded)
+- [An upgrade from 0.4.0 waits for other origins' names (open)](upgrade-waits-for-other-origins-names.md)
 - [Uploads that got 204 used up the gateway's ports](uploads-use-up-ports.md)
 - [Passthrough dropped urgent bytes](urgent-byte-is-dropped.md)
 - [Servers that close without saying so stranded payments](uwsgi-strands-payments.md)

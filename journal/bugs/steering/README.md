@@ -11,6 +11,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [Any drain passed while no transit was sure](drain-passes-while-no-transit-is-sure.md)
 - [A drain straight after another site's SIGTERM took the last route](drain-straight-after-sigterm.md)
 - [A graceful withdrawal got the route damped](graceful-shutdown-passes-damping.md)
+- [A site was held back although no other had IPv6](held-back-site-had-the-only-ipv6.md)
 - [Sites were held back although that helped nobody](held-back-sites-stay-dark.md)
 - [An import replaced the later pin of a site that was down](import-replaces-a-later-pin.md)
 - [A leader that reloaded let a held-back site announce](leader-forgets-held-back-sites.md)
@@ -33,7 +34,9 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [Flowspec policers left the link full, and were never tightened](policers-leave-the-link-full.md)
 - [The posture did not come back after an overload that was no flood](posture-not-restored-after-failure.md)
 - [A new leader forgot when the posture was restored](reload-forgets-the-restore.md)
+- [A renamed machine loses its drain](renamed-machine-loses-its-drain.md)
 - [Renaming a neighbour lifted its pin](renamed-neighbour-loses-its-pin.md)
+- [A renamed site took over the drain of its name's last bearer](renamed-site-inherits-a-drain.md)
 - [A site's restart was booked as a flap](restart-counts-as-flap.md)
 - [The posture came back into a flood that was still there](restore-under-flood-strands-link.md)
 - [A site that was down while a service was added became a black hole for it](returning-site-lacks-a-service.md)
