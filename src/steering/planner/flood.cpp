@@ -67,6 +67,7 @@ class Attribution {
       add_tracks(index++, sender.node, Floods{} + total_bits * sender.network_share,
                  clean_bps * sender.client_share);
     }
+    add_stragglers(senders, total_bits);
     subtract_clients();
     std::vector<Floods> typical = rates_;
     for (int round = 0; round < kZoneRounds; ++round) rescale_zones(senders);
@@ -119,6 +120,21 @@ class Attribution {
         const std::int16_t link = link_in(epochs_[pace][sample]);
         columns_of_.push_back(sample * columns_ + (link == kNoRoute ? columns_ - 1 : link));
       }
+    }
+  }
+
+  /// A withdrawn link may still carry a load that no pace explains, as when it was announced only just
+  /// before. Its stranger stays behind to take that, or the forecast would lose it.
+  void add_stragglers(const std::vector<Sender>& senders, float total_bits) {
+    const size_t links = columns_ - 1;
+    for (size_t link = 0; link < links; ++link) {
+      const size_t stranger = senders.size() - links + link;
+      if (std::cmp_equal(routes_by_epoch_.back()[senders[stranger].node].link[world_], link)) continue;
+      senders_of_.push_back(stranger);
+      rates_.push_back(Floods{} + total_bits * senders[stranger].network_share);
+      clean_rates_.push_back(0);
+      for (size_t sample = 0; sample < samples_.size(); ++sample)
+        columns_of_.push_back(sample * columns_ + link);
     }
   }
 

@@ -22,7 +22,8 @@ struct Sender {
 
 struct Worlds {
   RouteGraph graph{0};
-  std::vector<Sender> senders;      ///< In the order of their nodes, and at most one for a node.
+  /// In the order of their nodes, and at most one for a node. The last are a stranger behind each link.
+  std::vector<Sender> senders;
   std::vector<ZoneIndex> zones;     ///< By node.
   std::vector<NodeIndex> transits;  ///< The nodes whose choice a network gives its customers.
   /// By node, if any: what it costs to change the AS path that the node passes on.
