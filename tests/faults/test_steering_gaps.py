@@ -1,4 +1,4 @@
-"""Floods that steering and Flowspec leave on a full link, and times that a new leader gets wrong."""
+"""Steering and Flowspec relieve a full link on little evidence, and a new leader knows the time."""
 import re
 import socket
 import struct
@@ -9,7 +9,6 @@ import pytest
 
 from rig.mesh import Mesh
 from rig.network import SERVICE, SERVICE_IPV6, link
-from rig.open_bug import excused_if
 from rig.shell import background, inside, now, require, sh, until
 from rig.sites import MachineMesh, announced, edge, take_flowspec
 
@@ -48,13 +47,10 @@ def assert_is_relieved_of_a_flood(mesh, name):
         out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     out.bind(("100.65.0.9", 0))
     background(flood, lambda n: out.sendto(bytes(400), (SERVICE, 1024 + n % 50000)), 446, 12)  # to many ports, for ECMP
-    is_seen = until(lambda: load() > 0.7, 30, 0.5)
-    is_relieved = until(lambda: mesh.router.routes().get(1) != 0, 15, 0.5)
-    with excused_if(is_seen):
-        assert is_relieved
+    require(until(lambda: load() > 0.7, 30, 0.5), "the flood is not seen")
+    assert until(lambda: mesh.router.routes().get(1) != 0, 15, 0.5)
 
 
-@pytest.mark.open_bug("counters without discards vouch for the whole site, and not only for their own port")
 def test_sflow_from_a_sites_own_router_does_not_hide_its_full_uplink():
     links = {"mad-1": [edge(1, prefer=200)], "mad-2": [edge(2, prefer=200)], "ams": [link(3)], "fra": [link(4)]}
     mesh = MachineMesh({"mad": ["mad-1", "mad-2"]}, sites=links, gbps={"mad": 0.0041, "ams": 1, "fra": 1})
@@ -71,7 +67,6 @@ def test_sflow_from_a_sites_own_router_does_not_hide_its_full_uplink():
     assert_is_relieved_of_a_flood(mesh, "mad")
 
 
-@pytest.mark.open_bug("the planner knows only clients that have used a connection twice")
 def test_a_full_site_is_relieved_although_clients_send_one_request_a_connection():
     mesh = Mesh(sites={"s1": [link(1, prefer=200)], "s2": [link(2)], "s3": [link(3)]}, gbps={"s1": 0.004, "s2": 1, "s3": 1})
     mesh.router.narrow(1, 4)
@@ -97,7 +92,6 @@ def flood_with_tcp(target, frame_bytes, mbit):
     flood(lambda _: out.sendto(reset, (target, 0)), frame_bytes, mbit)
 
 
-@pytest.mark.open_bug("each prefix's policer gets the whole rate, which ignores the wire's overhead")
 @pytest.mark.parametrize("targets, frame_bytes", [([SERVICE, SERVICE_IPV6], 1000), ([SERVICE], 64)], ids=["both_families", "small_frames"])
 def test_policers_pass_no_more_than_their_link_carries(targets, frame_bytes):
     """A link of 1 Mbit/s is offered 3. A router's policer counts whole Ethernet frames."""
@@ -114,11 +108,9 @@ def test_policers_pass_no_more_than_their_link_carries(targets, frame_bytes):
         background(flood_with_tcp, target, frame_bytes, 3 / len(targets))
     first = require(until(share_of_the_link, 60, 0.5), "the site asks for no policer")
     fits = until(lambda: 0 < share_of_the_link() <= 1, 15, 0.5)
-    with excused_if(first < len(targets) * (frame_bytes + 20) / frame_bytes):
-        assert fits, f"they pass {first:.0%} of the link"
+    assert fits, f"they pass {first:.0%} of the link"
 
 
-@pytest.mark.open_bug("a new leader takes the ages that were last stored for the present ones")
 def test_a_new_leader_knows_how_long_ago_a_flood_was():
     """The age of the last overload, which times the baseline's return, is stored as that of a decision is."""
     def age():
@@ -133,5 +125,4 @@ def test_a_new_leader_knows_how_long_ago_a_flood_was():
     before = require(until(age, 10), "the leader shows no decision")
     mesh.restart("c-1")
     after = until(age, 60)
-    with excused_if(after > 0):
-        assert after >= before
+    assert after >= before

@@ -4,6 +4,8 @@
 
 **Cause.** A first request is no sighting. The planner's only clients are then the providers themselves, which no prepend moves.
 
-**Fix.** It is not fixed yet.
+**Fix.** The planner's worlds hold at least six networks for each site. Those that neither the map nor the clients supply are guessed, as any unmapped network is.
 
-**Test.** `test_a_full_site_is_relieved_although_clients_send_one_request_a_connection` in `tests/faults/test_steering_gaps.py` is expected to fail.
+**Cost.** None for a mesh that has a map or has seen that many networks.
+
+**Test.** `test_a_full_site_is_relieved_although_clients_send_one_request_a_connection` in `tests/faults/test_steering_gaps.py` fails on 0.4.0.

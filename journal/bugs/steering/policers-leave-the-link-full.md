@@ -4,6 +4,10 @@
 
 **Cause.** Each prefix gets 90% of the link, and the rate ignores the wire's overhead. The correction to 80% is within the planner's tolerance, so it is never made.
 
-**Fix.** It is not fixed yet.
+**Fix.** While a policed link stays full and no counters tell by how much, the rate is halved at each step. Other corrections are divided among the policers that seem to be in use. A neighbour is taken to ignore its policers only if more passes than all of them together allow.
 
-**Test.** `test_policers_pass_no_more_than_their_link_carries` in `tests/faults/test_steering_gaps.py` is expected to fail. It adds up the rates at the router, and does not enforce them.
+Dividing the rate by the number of prefixes was weighed and dropped: with 16 prefixes, new clients of those that are not flooded would get a sixteenth of the link.
+
+**Cost.** The first correction still takes 12 s. A link that known clients fill alone now polices unknown ones harder.
+
+**Test.** `test_policers_pass_no_more_than_their_link_carries` in `tests/faults/test_steering_gaps.py` fails on 0.4.0. It adds up the rates at the router, and does not enforce them.

@@ -7,7 +7,22 @@
 namespace seawall::steering {
 namespace {
 
-constexpr Duration kStoreWhatIsLearntEvery = 5min;
+/// How often a leader stores a state whose orders have not changed. The end of a flood times the baseline's
+/// return, so the next leader must know it closely.
+Duration storing_interval(const State& state, Instant now) {
+  return state.overloaded_at && now - *state.overloaded_at < 15s ? Duration(15s) : 5min;
+}
+
+double unix_seconds() {
+  return to_seconds(std::chrono::system_clock::now().time_since_epoch());
+}
+
+/// The instant that a stored state's ages are of. Wall clocks are trusted only as far as the next write was
+/// due, since no leader watched after that.
+Instant stored_at(const nlohmann::json& stored, Instant now) {
+  const double passed_s = unix_seconds() - stored.value("stored_at", 0.0);
+  return now - from_seconds(std::clamp(passed_s, 0.0, stored.value("next_store_s", 0.0)));
+}
 /// A site may be this far ahead of a store that was restored from a backup. More would be a lie.
 constexpr std::uint64_t kMaxGenerationLead = 1'000'000;
 /// One site cannot claim more than this many times its capacity, or more arrivals than it has packets.
@@ -137,7 +152,7 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
       stored.is_null()
           ? State(*layout_, now)
           : load_state(follow_renames(stored, stored.value("addresses", Addresses()), addresses_), *layout_,
-                       now),
+                       stored_at(stored, now)),
       now, term_.value);
   if (!stored.is_null()) {
     generation_ = stored.at("generation");
@@ -260,7 +275,9 @@ void Leader::tick(Instant now) {
           if (scheduler_->revision() != written_revision_) commit();
         }));
   }
-  if (scheduler_->revision() != written_revision_ || now - written_at_ > kStoreWhatIsLearntEvery) commit();
+  if (scheduler_->revision() != written_revision_ ||
+      now - written_at_ > storing_interval(scheduler_->state(), written_at_))
+    commit();
 }
 
 void Leader::reconfigure(Instant now) {
@@ -316,8 +333,10 @@ void Leader::write() {
   });
   services_.writer.run(
       [state = scheduler_->state(), layout = layout_, addresses = addresses_, generation = generation_,
-       imported = imported_, now = written_at_] {
+       imported = imported_, now = written_at_, wall = unix_seconds()] {
         nlohmann::json saved = save_state(state, *layout, now);
+        saved["stored_at"] = wall;
+        saved["next_store_s"] = to_seconds(storing_interval(state, now) + 2s);
         saved["addresses"] = addresses;
         saved["generation"] = generation;
         saved["imported_in_term"] = imported.value;

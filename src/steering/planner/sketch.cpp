@@ -17,6 +17,7 @@ enum Rank : std::uint8_t { from_customer, from_peer, from_provider, last_resort 
 constexpr double kKmPerKey = 100;
 constexpr double kDoubtedShare = 0.12;  // Of the atlas's links, each world ranks these one class lower.
 constexpr double kUnseenClientShare = 0.05;
+constexpr size_t kLeastNetworksPerSite = 6;
 constexpr int kGuessedProviders = 4;
 constexpr size_t kMaxCustomerOffers = 48;
 constexpr size_t kMaxPeerOffers = 24;
@@ -42,6 +43,12 @@ struct Census {
       seen[index] = &network;
       for (const Sighting& sighting : network.sightings) hints.emplace_back(index, sighting.link);
     }
+    // With no map and few clients seen, our neighbours would be the whole internet, and no prepend moves
+    // them.
+    const size_t links = situation.layout->links.size();
+    for (size_t link = 0; links > 0 && graph.size() < kLeastNetworksPerSite * situation.layout->sites.size();
+         ++link)
+      hints.emplace_back(graph.intern(--spare_asn), link % links);
   }
 
   /// A network's IPv6 is a sender of its own, so that fitting can route the two families apart. It has the

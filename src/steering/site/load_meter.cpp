@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kCountersGoodFor = 25s;  // Routers often send them only every 20 s.
 constexpr Duration kCountersPromptFor = 3s;
 constexpr double kNearlyFull = 0.9;
+constexpr double kFull = 0.95;
 constexpr double kSurelyOverloaded = 1.1;
 constexpr double kMaxOfferedPerSent = 1000;
 constexpr size_t kMaxPorts = 4096;
@@ -77,6 +78,11 @@ const LoadMeter::Port* LoadMeter::port_of(size_t link, Instant now) const {
   return best;
 }
 
+bool LoadMeter::hides_losses(const Port& port, size_t link, double fullness) const {
+  return fullness > kFull && port.offered_per_sent == 1 &&
+         static_cast<double>(port.sent.speed_bps) * machines_ > kSurelyOverloaded * links_[link].capacity_bps;
+}
+
 bool LoadMeter::hears(size_t link, Instant now) const {
   return port_of(link, now) != nullptr;
 }
@@ -109,8 +115,10 @@ std::vector<LinkLoad> LoadMeter::measure(const std::vector<Received>& totals, In
     std::erase_if(links_[link].ports, [now](const auto& port) { return now - port.second.at > 5min; });
     const Port* port = port_of(link, now);
     // Counters that show no overload may be from before a flood, unless they are of the last few seconds.
-    const bool is_counted = port != nullptr && (now - port->ratio_from <= kCountersPromptFor ||
-                                                fullness * port->offered_per_sent > kSurelyOverloaded);
+    const bool is_counted =
+        port != nullptr &&
+        ((now - port->ratio_from <= kCountersPromptFor && !hides_losses(*port, link, fullness)) ||
+         fullness * port->offered_per_sent > kSurelyOverloaded);
     load.clipped = !is_counted && fullness > kNearlyFull && load.packets_per_s > 0;
     if (port != nullptr && fullness > 0.5) {  // Otherwise the discards are from a flood that has since ended.
       load.bits_per_s *= port->offered_per_sent;

@@ -29,6 +29,7 @@ struct Sent {
   std::uint32_t packets = 0;
   std::uint32_t discards = 0;
   std::uint32_t sequence = 0;  ///< Of the port's samples. It starts again when the counters do.
+  std::uint64_t speed_bps = 0;
 };
 
 class LoadMeter {
@@ -67,6 +68,8 @@ class LoadMeter {
 
   /// The neighbour's port towards us, if its counters are fresh and we can tell which it is.
   [[nodiscard]] const Port* port_of(size_t link, Instant now) const;
+  /// A port that is wider than a full link, such as one of the site's own router, lies past the losses.
+  [[nodiscard]] bool hides_losses(const Port& port, size_t link, double fullness) const;
 
   config::Site site_;
   size_t machines_ = 1;

@@ -43,8 +43,11 @@ class Reader {
 };
 
 Sent read_interface(Reader record, std::uint32_t sequence) {
-  constexpr size_t kBytesBeforeUnicastOut = 60;
+  constexpr size_t kBytesBeforeUnicastOut = 48;
   Sent port{.interface_index = record.word(), .sequence = sequence};
+  record.take(4);  // The type.
+  port.speed_bps = std::uint64_t{record.word()} << 32;
+  port.speed_bps |= record.word();
   record.take(kBytesBeforeUnicastOut);
   port.packets = record.word();
   record.take(8);  // Multicast and broadcast.

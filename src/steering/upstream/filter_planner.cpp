@@ -11,6 +11,7 @@ constexpr Duration kListEvery = 4s;
 /// Less than this share of a link's capacity is no evidence of anything.
 constexpr double kTellingShare = 0.05;
 constexpr double kFullestWanted = 0.9;
+constexpr double kBrimming = 0.97;
 constexpr double kRateTolerance = 1.15;
 /// A policer hides how much it drops, and the planner must not take the flood behind it for a small one.
 constexpr double kHiddenByPolicer = 1.5;  // Times its rate.
@@ -93,7 +94,7 @@ Enforcement FilterPlanner::evidence_of(const UpstreamFilter& filter, const Layou
 
   // A flood of pure TCP shows only whether the policer works.
   if (!filter.rest_bps || loads.at - about.rate_set_at < kTimeToEnforce) return Enforcement::unknown;
-  if (about.peak_bps < 1.5 * *filter.rest_bps) return Enforcement::unknown;
+  if (about.peak_bps < 1.5 * layout.rule_counts.rest * *filter.rest_bps) return Enforcement::unknown;
   if (load.bits_per_s > 0.8 * about.peak_bps) return Enforcement::ignores;
   return load.bits_per_s > *filter.rest_bps / kRateTolerance ? Enforcement::enforces : Enforcement::unknown;
 }
@@ -154,8 +155,16 @@ double FilterPlanner::rest_for(const Upstream& upstream, const Layout& layout, L
       fullness_of(policed) > 0 ? policed.bits_per_s / fullness_of(policed) : site.capacity_bps;
   const double change = std::min(room * part * bps_when_full,
                                  kFullestWanted * layout.links[link].capacity_bps - load.bits_per_s);
-  const double rest_now = std::min(load.bits_per_s, upstream.filters[link].rest_bps.value_or(INFINITY));
-  return std::max(rest_now + change, Relief::kLeastRest * bps_when_full);
+  const std::optional<double> rate = upstream.filters[link].rest_bps;
+  const double rest_now = std::min(load.bits_per_s, rate.value_or(INFINITY));
+  const double least = Relief::kLeastRest * bps_when_full / layout.rule_counts.rest;
+  // More than the rate passes: each prefix has a policer of its own, and none counts the gaps between frames.
+  // A link that stays full does not tell how much more.
+  const double fullness = std::max(fullness_of(all), load.bits_per_s / layout.links[link].capacity_bps);
+  if (rate && load.clipped && fullness > kBrimming) return std::max(*rate / 2, least);
+  const double policers_in_use =
+      std::clamp<double>(load.bits_per_s / std::max(1.0, rest_now), 1, layout.rule_counts.rest);
+  return std::max(rest_now + change / policers_in_use, least);
 }
 
 std::vector<Relief> FilterPlanner::reliefs(const Upstream& upstream, const LoadSample& loads) const {
