@@ -2,12 +2,10 @@
 import os
 from pathlib import Path
 
-import pytest
 from test_acme import DNS_PROVIDER, start_authority
 
 from rig.certificates import certificate
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import SOURCE, require, run, sh
 
 # A gateway's host whose /etc/seawall is ./etc, and whose reloads succeed.
@@ -31,19 +29,15 @@ def renew(words=""):
                "--server https://127.0.0.1:14000/dir --dns.resolvers 127.0.0.1:8053 --dns.disable-cp")
 
 
-@pytest.mark.open_bug("renew-certificate goes only by the certificate's dates")
 def test_renew_certificate_hands_out_a_certificate_for_the_names_that_it_was_given():
     start_authority()
     provide(ssh=SSH, dns=DNS_PROVIDER)
     first = renew()
     require(first.code == 0, first.text)
-    old = INSTALLED.read_text()
     assert renew("--domains shop.example").code == 0
-    with excused_if(INSTALLED.read_text() == old):
-        assert "shop.example" in sh(f"openssl x509 -in {INSTALLED} -noout -ext subjectAltName")
+    assert "shop.example" in sh(f"openssl x509 -in {INSTALLED} -noout -ext subjectAltName")
 
 
-@pytest.mark.open_bug("renew-certificate installs whatever has arrived")
 def test_a_cut_copy_leaves_a_gateway_its_good_certificate():
     """When an ssh connection breaks, the command at its far end reads the end of its input, and goes on. No renewal is due."""
     certificate("tls")
@@ -54,11 +48,9 @@ def test_a_cut_copy_leaves_a_gateway_its_good_certificate():
     good = INSTALLED.read_text()
     provide(ssh=SSH + "< /dev/null")
     renew()
-    with excused_if(INSTALLED.read_text() == ""):
-        assert INSTALLED.read_text() == good, "the file is empty"
+    assert INSTALLED.read_text() == good, "the file is empty"
 
 
-@pytest.mark.open_bug("`check` examines nothing of a gateway's kernel")
 def test_check_notices_a_host_that_allows_no_user_namespaces():
     """The setting is that of a user namespace of the test's own, and not the machine's."""
     def check(most):
@@ -70,5 +62,4 @@ def test_check_notices_a_host_that_allows_no_user_namespaces():
     mesh.install("a1")
     usual, hardened = check(1000), check(0)
     require(usual.code == 0, usual.text)
-    with excused_if(hardened.code == 0):
-        assert hardened.code != 0 and "namespace" in hardened.text, hardened.text
+    assert hardened.code != 0 and "namespace" in hardened.text, hardened.text

@@ -4,6 +4,8 @@
 
 **Cause.** `check_machine` examines nothing of a gateway's kernel.
 
-**Fix.** It is not fixed yet.
+**Fix.** As root, `check` makes a shard's namespaces and adds a route with BBR there. On every node it also checks the processor.
 
-**Test.** `test_check_notices_a_host_that_allows_no_user_namespaces` in `tests/faults/test_false_successes.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_check_notices_a_host_that_allows_no_user_namespaces` in `tests/faults/test_false_successes.py` fails on 0.4.0.

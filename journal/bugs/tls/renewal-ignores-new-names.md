@@ -4,6 +4,8 @@
 
 **Cause.** `is_due` looks only at the dates.
 
-**Fix.** It is not fixed yet.
+**Fix.** The script keeps its domain and options beside the certificate, and orders a new one when they differ. A certificate from an earlier script is taken to match the first run's options.
 
-**Test.** `test_renew_certificate_hands_out_a_certificate_for_the_names_that_it_was_given` in `tests/faults/test_false_successes.py` is expected to fail.
+**Cost.** Any change of the options orders a certificate.
+
+**Test.** `test_renew_certificate_hands_out_a_certificate_for_the_names_that_it_was_given` in `tests/faults/test_false_successes.py` fails on 0.4.0.

@@ -4,6 +4,8 @@
 
 **Cause.** `install` reads an empty input and succeeds, and `mv` replaces the good file.
 
-**Fix.** It is not fixed yet.
+**Fix.** The copy is put in place only if it has the length of the original. An unreadable key ends the script before any copy.
 
-**Test.** `test_a_cut_copy_leaves_a_gateway_its_good_certificate` in `tests/faults/test_false_successes.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_cut_copy_leaves_a_gateway_its_good_certificate` in `tests/faults/test_false_successes.py` fails on 0.4.0.
