@@ -1,7 +1,6 @@
 // `seawall check`: is this machine ready to run the node of a profile?
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
-#include "base/network_namespace.hpp"
 #include "base/process.hpp"
 #include "cli/check_access.hpp"
 #include "cli/check_ledger.hpp"
@@ -11,7 +10,6 @@
 #include "gateway/supervisor/resolver.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "identity/account_key.hpp"
-#include "identity/aead.hpp"
 #include "identity/profile.hpp"
 #include "ledger/keys/keyring.hpp"
 #include "proxy/hiding/exposure.hpp"
@@ -111,26 +109,6 @@ std::vector<Finding> check_ledger_key(const identity::Profile& profile) {
   }
 }
 
-/// Tries what each shard does as it starts, which takes root.
-std::vector<Finding> check_gateways_kernel() {
-  if (::geteuid() != 0) return {};
-  try {
-    NetworkNamespace::create_owned().configure({"route add default dev lo congctl bbr"});
-    return {};
-  } catch (const std::runtime_error& error) {
-    return {{Level::error, "kernel", error.what(), "allow user namespaces, and use a kernel that has BBR"}};
-  }
-}
-
-std::vector<Finding> check_processor() {
-  try {
-    identity::Aead::check_processor();
-    return {};
-  } catch (const Error& error) {
-    return {{Level::error, "processor", error.what()}};
-  }
-}
-
 /// Routers keep sending a dead machine its share until they notice.
 std::vector<Finding> check_siblings(const config::Site& site) {
   if (site.machines.size() == 1) return {};
@@ -160,7 +138,6 @@ std::vector<Finding> check_machine(const Context& context) {
 
   const config::Member* self = mesh.find_member(config::node_id(profile.self.name));
   if (self == nullptr) return findings;
-  add(check_processor());
   add(check_access(profile, *self));
   add(filter::check_backhaul(*self));
   add(check_ledger(mesh, self->id, measure_ledger_room(context.directories.state)));
@@ -173,7 +150,6 @@ std::vector<Finding> check_machine(const Context& context) {
     add(filter::check_site(mesh, machine, daemon_answers(context)));
   }
   if (self->role != config::Role::gateway) return findings;
-  add(check_gateways_kernel());
   add(check_ledger_key(profile));
   const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(self->id)->origin);
   for (const auto& service : mesh.services) {

@@ -2,10 +2,12 @@
 import os
 from pathlib import Path
 
+import pytest
 from test_acme import DNS_PROVIDER, start_authority
 
 from rig.certificates import certificate
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import SOURCE, require, run, sh
 
 # A gateway's host whose /etc/seawall is ./etc, and whose reloads succeed.
@@ -51,6 +53,7 @@ def test_a_cut_copy_leaves_a_gateway_its_good_certificate():
     assert INSTALLED.read_text() == good, "the file is empty"
 
 
+@pytest.mark.open_bug("`check` examines nothing of a gateway's kernel")
 def test_check_notices_a_host_that_allows_no_user_namespaces():
     """The setting is that of a user namespace of the test's own, and not the machine's."""
     def check(most):
@@ -62,4 +65,5 @@ def test_check_notices_a_host_that_allows_no_user_namespaces():
     mesh.install("a1")
     usual, hardened = check(1000), check(0)
     require(usual.code == 0, usual.text)
-    assert hardened.code != 0 and "namespace" in hardened.text, hardened.text
+    with excused_if(hardened.code == 0):
+        assert hardened.code != 0 and "namespace" in hardened.text, hardened.text

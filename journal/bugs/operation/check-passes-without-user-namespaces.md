@@ -4,8 +4,6 @@
 
 **Cause.** `check_machine` examines nothing of a gateway's kernel.
 
-**Fix.** As root, `check` makes a shard's namespaces and adds a route with BBR there. On every node it also checks the processor.
+**Fix.** It is not fixed yet. One try had `check` make a shard's namespaces and add a route with BBR. It passed this test, but failed the deployment guide and three other tests of `check`, and was taken back.
 
-**Cost.** None.
-
-**Test.** `test_check_notices_a_host_that_allows_no_user_namespaces` in `tests/faults/test_false_successes.py` fails on 0.4.0.
+**Test.** `test_check_notices_a_host_that_allows_no_user_namespaces` in `tests/faults/test_false_successes.py` is expected to fail.

@@ -55,6 +55,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [Any local user could fill a daemon's memory](loopback-bodies-fill-memory.md)
 - [A payment lost its response after 100 interim responses](many-interim-responses.md)
 - [With over 50 services, bots aborted a gateway](many-services-crash-gateways.md)
+- [A long JSON batch that ended in a newline was paid twice](newline-is-all-that-is-held-back.md)
 - [Open connections followed their name to another service](open-connection-goes-to-other-service.md)
 - [Open connections kept a renamed service's old name](open-connection-keeps-old-name.md)
 - [A flood with an empty key was never slowed, and no rule could refuse it](own-answers-pass-rules-and-counts.md)

@@ -1,0 +1,40 @@
+"""An application that stops reading at the end of a JSON value must not get that end of an unfinished request."""
+import json
+import time
+from pathlib import Path
+
+import pytest
+
+from rig.mesh import Mesh
+from rig.open_bug import excused_if
+from rig.shell import sh, spawn
+
+APPLICATION = """package main
+import ("encoding/json"; "fmt"; "net/http"; "time")
+func main() { http.ListenAndServe(":8080", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+    var batch struct{ Payouts []string }
+    if r.Method != "POST" { return }
+    if err := json.NewDecoder(r.Body).Decode(&batch); err != nil { http.Error(w, "bad", 400); return }
+    fmt.Println("paid", r.Header.Get("Idempotency-Key"), len(batch.Payouts))
+    time.Sleep(500 * time.Millisecond)
+    fmt.Fprint(w, "paid") })) }"""
+
+
+@pytest.mark.open_bug("only a long body's last byte is held back, and that may be a newline")
+def test_a_batch_is_paid_once_if_its_client_dies_before_the_last_chunk():
+    mesh = Mesh(own_applications=True)
+    Path("app.go").write_text(APPLICATION)
+    sh(f"GOCACHE={Path.cwd()}/go go build -o app app.go")
+    spawn("app", "./app", "app-a")
+    mesh.up()
+    body = json.dumps({"payouts": [f"acct_{n:020}" for n in range(12000)]}).encode() + b"\n"
+    client = mesh.client()
+    client.connect().sendall(b"POST /pay HTTP/1.1\r\nHost: pay.example\r\nIdempotency-Key: batch\r\nX-API-Key: merchant\r\n"
+                             b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n" % (len(body), body))
+    time.sleep(0.25)
+    client.close()
+    time.sleep(2)
+    mesh.ask(key="batch", body=iter([body]))
+    paid = Path("app.log").read_text().count("paid batch 12000")
+    with excused_if(paid == 2):
+        assert paid == 1
