@@ -237,10 +237,9 @@ std::string GatewayEnd::who_may_send(const Attempts& attempts, const std::set<st
           name);
     }
     return fmt::format(
-        "{0} is out of reach, or was on another host then, and may yet send the request. Start it again "
-        "where "
-        "it ran, or make sure that it has ended there, look in the application's records once more, and add "
-        "--stopped {0}",
+        "{0} is out of reach, or may have been on another host then, and may yet send the request. Make "
+        "sure that the host where it ran is off or has rebooted, look in the application's records once "
+        "more, and add --stopped {0}. If only its process ended, start it again there",
         name);
   }
   return {};

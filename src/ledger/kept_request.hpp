@@ -24,9 +24,9 @@ class KeptRequest {
  private:
   template <class Visit>
   void for_each_text(const Visit& visit) {
-    for (std::string_view* text :
-         {&request_.service, &request_.key, &request_.account, &request_.credential, &request_.method,
-          &request_.target, &request_.body, &request_.host, &request_.fields, &request_.cookies})
+    for (std::string_view* text : {&request_.service, &request_.key, &request_.account, &request_.credential,
+                                   &request_.method, &request_.target, &request_.body, &request_.host,
+                                   &request_.fields, &request_.cookies, &request_.earlier_body})
       visit(*text);
     for (std::string_view& text : request_.earlier_credentials) visit(text);
   }

@@ -58,7 +58,8 @@ struct KeyedRequest {
   bool only_looks = false;
   /// Each name of its certificate, and then the subject alone, which releases up to 0.3.0 used.
   std::vector<KeyHolder> holders;
-  std::shared_ptr<Holds> holds;  ///< If given, it counts this request's claims.
+  std::string_view earlier_body;  ///< What `body` was up to 0.4.0, if that differs.
+  std::shared_ptr<Holds> holds;   ///< If given, it counts this request's claims.
 
   bool operator==(const KeyedRequest&) const = default;
 };

@@ -8,7 +8,6 @@ import pytest
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
 from rig.network import drop, stop_dropping
-from rig.open_bug import excused_if
 from rig.shell import background, require, sh, together, until
 
 THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
@@ -186,18 +185,15 @@ def test_force_keys_for_a_name_that_nobody_used_gives_up_no_other_names_keys():
     assert "payments (the default" in mesh.must("ledger force-keys --service payments")
 
 
-@pytest.mark.open_bug("no config shows that a name has moved between two default services")
 def test_a_name_that_moves_between_two_defaults_keeps_its_keys():
     mesh = Mesh().up()
     require(pay(mesh, "order") == "200", "the payment failed")
     mesh.services.append(Service("shop", address=SECOND))
     change(mesh)
     retry = pay(at(mesh, 1), "order")
-    with excused_if(retry == "200"):
-        assert retry == "200 replay"
+    assert retry == "200 replay"
 
 
-@pytest.mark.open_bug("to a gateway this looks like the removal of an unrelated service")
 def test_a_default_that_skips_former_client_ca_at_a_new_address_runs_no_retry():
     authority = certificate("merchants", authority=True)
     certificate("shop", "merchants")
@@ -209,8 +205,7 @@ def test_a_default_that_skips_former_client_ca_at_a_new_address_runs_no_retry():
         mesh.init()
     change(mesh)
     mesh.ask(key="order")
-    with excused_if(mesh.runs("order") == 2):
-        assert mesh.runs("order") == 1
+    assert mesh.runs("order") == 1
 
 
 class Editor:

@@ -42,13 +42,11 @@ def test_messages_with_a_length_keep_their_trailers():
         assert download == upload == "abc declined"
 
 
-@pytest.mark.open_bug("the digest of the trailers includes the case of their names")
 def test_a_payment_with_a_trailer_is_replayed_over_the_other_version():
     sock = node_mesh(SERVER).client().connect()
     sock.sendall(f"POST /pay HTTP/1.1\r\nHost: {SERVICE}\r\nIdempotency-Key: pay\r\nAuthorization: Bearer 1\r\n"
                  "Transfer-Encoding: chunked\r\n\r\n3\r\npay\r\n0\r\nX-Checksum: abc\r\n\r\n".encode())
     require(sock.recv(65536).startswith(b"HTTP/1.1 200"), "the payment failed")
     retry = until(lambda: (said := node(RETRY)) != "409 key_running" and said, 10)
-    with excused_if(retry == "422 key_mismatch"):
-        assert retry == "200 true"
+    assert retry == "200 true"
     assert ran().count("pay") == 1

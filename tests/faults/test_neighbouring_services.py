@@ -28,7 +28,7 @@ def assert_accounts_are_apart(mesh):
 def test_accounts_may_use_equal_keys_beside_a_wildcard_at_another_address():
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[Service(), Service("pages", address=SECOND, lines='hosts = ["*.example"]')], extra=ACCOUNTS).up()
     assert_accounts_are_apart(mesh)
-    assert served(mesh, 1).ask(key="order", body=b"5", headers={"Account": "m2"}).status == 409
+    assert served(mesh, 1).ask(key="order", body=b"5", headers={"Account": "m2"}).label == "200 replay"
     assert mesh.runs("order") == 3
 
 

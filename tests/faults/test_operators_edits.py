@@ -2,11 +2,8 @@
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.mesh import Mesh
 from rig.network import link
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
 SETTINGS = "[gateway.service.payments]\n"
@@ -80,7 +77,6 @@ def test_renaming_a_neighbour_does_not_lift_its_pin():
     assert not is_announced and 1 in mesh.router.routes()
 
 
-@pytest.mark.open_bug("a retirement is kept by the origin's name alone")
 def test_renaming_a_retired_origin_does_not_give_it_its_vote_back():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up()
     client = mesh.client_of("a1")
@@ -94,5 +90,4 @@ def test_renaming_a_retired_origin_does_not_give_it_its_vote_back():
     mesh.kill("b1")
     time.sleep(6)
     answer = client.ask(key="pay")
-    with excused_if(answer.label == "503 ledger_unavailable" and mesh.runs("pay") == 0):
-        assert answer.status == 200, answer.label
+    assert answer.status == 200, answer.label

@@ -4,7 +4,6 @@
 
 #include "proxy/keys/digests.hpp"
 #include "proxy/keys/policy.hpp"
-#include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -15,7 +14,10 @@ bool matches_digest_with(const std::string& name, const wire::KeySettings& setti
   retry.method = "POST";
   retry.target = "/pay";
   retry.fields = {{"Host", "pay.example"}, {"Idempotency-Key", "7"}, {"X-API-Key", "merchant"}, {name, "1"}};
-  Keyed keyed = KeyPolicy(settings).describe(retry, {}, digest_of("amount=500"));
+  std::vector<Field> removed;
+  if (retry.find("Seawall-Request-Id") != nullptr) removed.push_back(retry.fields.back());
+  retry.set("Seawall-Request-Id", "the gateway's");
+  Keyed keyed = KeyPolicy(settings).describe(retry, {}, digest_of("amount=500"), removed);
   keyed.earlier_credentials.push_back(keyed.credential);
   return std::ranges::count(keyed.earlier_credentials, digest_of(name + ":1\nx-api-key:merchant\n")) > 0;
 }
@@ -28,12 +30,9 @@ TEST(EarlierDigests, CoverAFieldThatAServiceHasSinceListedAsVarying) {
 
 // 0.3.0 compared these four.
 TEST(EarlierDigests, CoverTheFieldsThatAReleaseHasMadeVarying) {
-  test::OpenBug bug("earlier digests cover only a service's own varying_headers");
-  int missed = 0;
   for (const char* name :
        {"grpc-trace-bin", "grpc-tags-bin", "grpc-previous-rpc-attempts", "seawall-request-id"})
-    missed += matches_digest_with(name) ? 0 : 1;
-  bug.expect_at_most("fields that lose a stored response", missed, 0, 4);
+    EXPECT_TRUE(matches_digest_with(name)) << name;
 }
 
 }  // namespace

@@ -6,6 +6,6 @@
 
 **Fix.** A claim under another service's name already records which service made it. If the two services never shared an endpoint, a request now passes its own service's ended claims there. Each has a twin in that service's own scope, which decides.
 
-**Cost.** The second payment is not recorded in the other scope. If DNS then takes its retry to the other service, that is refused while the first payment's key lasts, and runs after that. In 0.4.0 it always ran.
+**Cost.** The second payment is not recorded in the other scope. So that service [reads this one's scope too](dns-move-misses-its-keys.md).
 
 **Tests.** The first three in `test_neighbouring_services.py`.

@@ -5,8 +5,8 @@ was charged, and so was the first request when the old host came back.
 
 **Cause.** Any later run of a name was taken to prove that the earlier ones had ended.
 
-**Fix.** A gateway notes its runs in its state and runtime folders, with its address and the folder's inode. It tells the others which runs it found there, and only those count as ended.
+**Fix.** A gateway notes its runs in its runtime folder, with its address and the folder's inode. It tells the others which runs it found there, and only those count as ended.
 
-**Cost.** `--stopped` is also needed for runs of 0.4.0, and after a reboot with a new disk or address. A clone of the whole disk that takes over the address still looks like a reboot.
+**Cost.** `--stopped` is also needed for runs of 0.4.0, and after a reboot. At first the state folder counted too, but a clone of the whole disk that takes over the address looks just like a reboot.
 
-**Tests.** `test_a_key_is_not_freed_while_the_replaced_host_of_its_gateway_may_send_it`, `EarlierRuns.*`.
+**Tests.** `test_a_key_is_not_freed_while_the_replaced_host_of_its_gateway_may_send_it`, `same_disk_alone`, `EarlierRuns.*`.

@@ -4,6 +4,8 @@
 
 **Cause.** The digest of the trailers includes the case of their names, and HTTP/2 has only lower case.
 
-**Fix.** It is not fixed yet.
+**Fix.** Names are hashed in lower case. A retry also offers the digest of the names as it sent them, which is what 0.4.0 stored.
 
-**Test.** `test_a_payment_with_a_trailer_is_replayed_over_the_other_version` in `tests/faults/test_http2_trailers.py` is expected to fail.
+**Cost.** During the upgrade, a gateway of 0.4.0 gives 422 to the retry of such a request that a new gateway has stored.
+
+**Test.** `test_a_payment_with_a_trailer_is_replayed_over_the_other_version` in `tests/faults/test_http2_trailers.py`.

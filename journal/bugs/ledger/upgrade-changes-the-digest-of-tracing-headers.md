@@ -4,6 +4,6 @@
 
 **Cause.** Four names joined the built-in varying headers, and `earlier_digests` covers only a service's own.
 
-**Fix.** It is not fixed yet.
+**Fix.** A request with any of the four also offers the digest that includes them, with the client's own request id in place of the gateway's. It costs those requests one more digest.
 
-**Test.** `EarlierDigests.CoverTheFieldsThatAReleaseHasMadeVarying` is expected to fail.
+**Test.** `EarlierDigests.CoverTheFieldsThatAReleaseHasMadeVarying`.

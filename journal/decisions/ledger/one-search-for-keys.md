@@ -34,6 +34,8 @@ Adding one therefore ends the default's old use, which is then searched for a re
 
 ## Left
 
+Both are now closed, by [reading other defaults](../../bugs/ledger/dns-move-misses-its-keys.md) and by [footprints](../../bugs/ledger/certificates-keys-cannot-be-found.md).
+
 Nothing shows a move in DNS between two default services that both stay. Nor is a key found if one edit renames a default service, moves it and drops its `client_ca`, and the step with `former_client_ca` is then skipped.
 Refusing there would stop all payments whenever an unrelated service with certificates is removed.
 

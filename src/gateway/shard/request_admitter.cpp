@@ -32,7 +32,8 @@ ledger::KeyedRequest keyed_request(std::string_view service, const proxy::Keyed&
           .earlier_credentials = {keyed.earlier_credentials.begin(), keyed.earlier_credentials.end()},
           .cookies = keyed.cookies,
           .may_seek_challenge = keyed.may_seek_challenge,
-          .holders = keyed.holders};
+          .holders = keyed.holders,
+          .earlier_body = keyed.earlier_body_digest};
 }
 
 bool reaches_most_gateways(node::ShardNode& node) {

@@ -31,6 +31,8 @@ class Claim::Holder {
     if (twin) twin->settle(state, answer, source);
   }
 
+  void keep(const Attempt& record) { ticket_.records.push_back(record); }
+
   void mark_sent() {
     sent = true;
     if (const auto claimant = claimant_.lock()) claimant->mark_sent(ticket_);
@@ -75,6 +77,9 @@ Claim::~Claim() = default;
 void Claim::join(Claim former) {
   former.holder_->twin = std::move(holder_->twin);
   holder_->twin = std::move(former.holder_);
+}
+void Claim::keep(const Attempt& record) {
+  holder_->keep(record);
 }
 void Claim::mark_sent() {
   holder_->mark_sent();

@@ -10,6 +10,7 @@
 namespace seawall::ledger {
 
 class Claimant;
+struct Attempt;
 struct Ticket;
 
 /// The sole right to send one keyed request. If it is destroyed before mark_sent(), the key is free again. If
@@ -23,6 +24,8 @@ class Claim {
 
   /// Makes it stand for the same request's claim in a former scope too.
   void join(Claim former);
+  /// Keeps a record for as long as the key, and frees it if the key is released.
+  void keep(const Attempt& record);
   /// Call it just before the first byte goes to the application.
   void mark_sent();
   /// Takes mark_sent() back, when it is certain that the request was not carried out.

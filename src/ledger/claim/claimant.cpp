@@ -132,6 +132,11 @@ void Claimant::claim(const KeyedRequest& request, std::function<void(Decision)> 
     earlier.credential = credential;
     earlier_bindings.push_back(keyring_.binding_of(earlier));
   }
+  if (!request.earlier_body.empty()) {
+    KeyedRequest earlier = request;
+    earlier.body = request.earlier_body;
+    earlier_bindings.push_back(keyring_.binding_of(earlier));
+  }
   try_claim({.attempt = attempt,
              .note = keyring_.seal_note(attempt.key, request, static_cast<std::uint32_t>(std::time(nullptr))),
              .start = now,
@@ -146,9 +151,13 @@ void Claimant::claim(const KeyedRequest& request, std::function<void(Decision)> 
 }
 
 std::string_view Claimant::Case::binding_beside(const Attempt* rival) const {
-  const auto earlier =
-      rival != nullptr ? std::ranges::find(earlier_bindings, rival->binding()) : earlier_bindings.end();
-  return earlier != earlier_bindings.end() ? *earlier : attempt.binding();
+  std::string_view nearest = attempt.binding();
+  if (rival == nullptr) return nearest;
+  for (const std::string& earlier : earlier_bindings) {
+    const auto fits = std::bind_front(&Keyring::same_content, rival->binding());
+    if (earlier == rival->binding() || (fits(earlier) && !fits(nearest))) nearest = earlier;
+  }
+  return nearest;
 }
 
 void Claimant::try_claim(Case claim) {
@@ -310,9 +319,10 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
   if (claim.attempt.request != Request::look && !is_withdrawn) ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
   if (finding.won) {
+    finding.won->edition_was_used = &claim.edition->was_used;
     // Only they lead to this key, so they must not expire before its claim, nor before its outcome.
-    finding.won->redirects = claim.redirects;
-    for (Attempt& redirect : finding.won->redirects) {
+    finding.won->records = claim.redirects;
+    for (Attempt& redirect : finding.won->records) {
       redirect.number += 2 * finding.won->attempt.number;  // unlike the copies of an earlier follower
       owner_.settle({redirect}, State::done);
     }
@@ -328,6 +338,11 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
 void Claimant::look_up(const Key& key, Owner::OnFinding on_finding) {
   owner_.look_up(key, std::move(on_finding), Clock::now(), Owner::Answers::of_a_majority);
   flush_.request();
+}
+
+// The number after its own is for its copy.
+Attempt Claimant::new_record(const Key& key) {
+  return {.key = key, .owner_run = run_, .number = kSuccessorStep + 2 * ++records_, .state = State::done};
 }
 
 void Claimant::follow(const Briefing& briefing) {
@@ -348,19 +363,21 @@ void Claimant::settle(const Ticket& ticket, State state, std::string_view answer
       long_answer_bytes_[*source] += sealed.size();
     }
   }
+  if (ticket.edition_was_used != nullptr) *ticket.edition_was_used = true;
   owner_.settle(ticket, state, sealed);
   // A copy that is freed makes room for the next follower's, and only a new one starts a new retention.
-  for (Attempt redirect : ticket.redirects) {
-    if (state != State::released) ++redirect.number;
-    owner_.settle({redirect}, state == State::released ? State::freed : State::done);
+  for (Attempt record : ticket.records) {
+    if (state != State::released) ++record.number;
+    owner_.settle({record}, state == State::released ? State::freed : State::done);
   }
   flush_.request();
 }
 
 void Claimant::renew_claims() {
   renewals_.tick([this](const Ticket& ticket) {
+    if (ticket.edition_was_used != nullptr) *ticket.edition_was_used = true;
     owner_.renew(ticket.attempt);
-    for (const Attempt& redirect : ticket.redirects) owner_.settle({redirect}, State::done);
+    for (const Attempt& record : ticket.records) owner_.settle({record}, State::done);
     flush_.request();
   });
 }

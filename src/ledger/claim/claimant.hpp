@@ -50,6 +50,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void refuse(std::function<void(Decision)> on_decision);
   /// It waits for a majority, even if one voter has an answer.
   void look_up(const Key& key, Owner::OnFinding on_finding);
+  /// A finished attempt for Claim::keep(), which is not stored yet.
+  Attempt new_record(const Key& key);
   /// Encrypts the answer, if the state is answered.
   void settle(const Ticket& ticket, State state, std::string_view answer = {},
               std::optional<std::uint64_t> source = {});
@@ -134,6 +136,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   std::array<std::uint64_t, kVerdictCount> verdicts_{};
   std::map<std::uint64_t, std::uint64_t> long_answer_bytes_;  ///< By source, since the last tally.
   std::uint64_t answers_over_share_ = 0;
+  std::uint64_t records_ = 0;
   std::vector<std::uint64_t> heavy_sources_;
   Duration claim_time_{};
   bool has_found_key_ = false;

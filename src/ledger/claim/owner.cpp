@@ -1,5 +1,7 @@
 #include "ledger/claim/owner.hpp"
 
+#include "ledger/storage/store.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -117,7 +119,7 @@ void Owner::redirect_updates(const Layout& earlier) {
 void Owner::claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
                   Answers answers, std::shared_ptr<Holds> holds) {
   Ticket ticket{attempt, std::move(holds)};
-  if (queue_.empty() && throttle_.allows_another(pending_.size()) && !ticket.is_withdrawn()) {
+  if (queue_.empty() && has_room() && !ticket.is_withdrawn()) {
     start(std::move(ticket), std::move(note), std::move(on_finding), now, answers);
   } else {
     queue_.push_back({std::move(ticket), std::move(note), std::move(on_finding), now, answers});
@@ -128,9 +130,9 @@ void Owner::look_up(const Key& key, OnFinding on_finding, Instant now, Answers a
   start({{.key = key, .request = Request::look}}, {}, std::move(on_finding), now, answers);
 }
 
-void Owner::read_back(const Attempt& attempt, std::function<void(bool)> on_read, Instant now) {
-  look_up(
-      attempt.key, [on_read = std::move(on_read)](const Finding& found) { on_read(found.is_stored); }, now);
+void Owner::read_back(const Attempt& attempt, OnFinding on_finding, Instant now, bool may_lack_room) {
+  look_up(attempt.key, std::move(on_finding), now);
+  pending_.find(pending_.newest())->may_lack_room = may_lack_room;
   Attempt& sought = pending_.find(pending_.newest())->sought.emplace(attempt);
   if (sought.state == State::answered) sought.state = State::answered_elsewhere;  // as votes may show it
 }
@@ -147,6 +149,7 @@ void Owner::start(Ticket ticket, std::string note, OnFinding on_finding, Instant
   poll.answers = answers;
   poll.on_finding = std::move(on_finding);
   poll.is_probing = !poll.only_looks();
+  set_stranded(poll, ticks_cut_off_[poll.range()] > 0);
   if (!poll.only_looks()) links_.on_attempt(poll.ticket.attempt);
   if (!poll.only_looks() && poll.ticket.holds) ++poll.ticket.holds->attempts;
   enter_open_term(poll);
@@ -159,6 +162,32 @@ void Owner::enter_open_term(Poll& poll) {
   poll.ballots.clear();
   fetches_.end(poll.ticket.attempt.number);
   for (const NodeId voter : layout_.voters(poll.range())) poll.ballots.push_back({{{voter}}});
+}
+
+void Owner::set_stranded(Poll& poll, bool is_stranded) {
+  if (std::exchange(poll.is_stranded, is_stranded) != is_stranded) is_stranded ? ++stranded_ : --stranded_;
+}
+
+bool Owner::has_room() const {
+  return throttle_.allows_another(pending_.size() - stranded_);
+}
+
+void Owner::survey_reach() {
+  if (std::ranges::all_of(layout_.all_voters(), links_.reachable) && links_.reaches_most_seats())
+    return ticks_cut_off_.fill(0);
+  const auto can_be_known = [this](const Term& term) {
+    return std::ranges::count_if(term.members, links_.reachable, &Member::node) + term.quorum >
+           term.members.size();
+  };
+  const bool reaches_seats = links_.reaches_most_seats();
+  for (Range range = 0; range < kRangeCount; ++range) {
+    const bool is_reached = reaches_seats && std::ranges::all_of(layout_.history(range).terms, can_be_known);
+    ticks_cut_off_[range] = is_reached ? 0 : ticks_cut_off_[range] + 1;
+  }
+}
+
+bool Owner::is_cut_off(Range range) const {
+  return ticks_cut_off_[range] >= kTicksUntilCutOff;
 }
 
 bool Owner::congested(NodeId voter) {
@@ -263,11 +292,13 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
     if (poll != nullptr && poll->ticket.attempt.stamp != vote->term) poll = nullptr;
     bool has_outcome = false;
     bool has_sought = false;
+    bool is_full = vote->rivals >= storage::kMaxGroup;
     std::uint32_t offered = 0;
     std::pair<std::uint64_t, std::uint64_t> backs;
     for (std::uint32_t i = 0; i < vote->rivals; ++i) {
       const auto rival = take_item(reply);
       if (!rival) return;
+      is_full &= rival->attempt.holds_key();
       has_outcome |= rival->attempt.holds_key() && !rival->attempt.is_open();
       if (rival->attempt.holds_key()) backs = std::max(backs, rank_of(rival->attempt));
       offered = std::max(offered, offered_bytes(*rival));
@@ -285,7 +316,7 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
     *ballot = {.voter = {{from, head->voter_run}, vote->complete},
                .vote = vote->kind,
                .shows_open = vote->kind == Vote::Kind::no && !has_outcome,
-               .has_sought = has_sought,
+               .has_sought = has_sought || (is_full && poll->may_lack_room),
                .offered_bytes = offered,
                .cast = now,
                .backs = backs};
@@ -303,7 +334,7 @@ bool Owner::awaits_votes(const Poll& poll) const {
 }
 
 bool Owner::is_tired(const Poll& poll, Instant now) const {
-  return now - poll.began >= (ticks_cut_off_ >= kTicksUntilCutOff ? kAskingSpanIfCutOff : kAskingSpan);
+  return now - poll.began >= (is_cut_off(poll.range()) ? kAskingSpanIfCutOff : kAskingSpan);
 }
 
 // All within reach have voted, and the attempt has not won. Is it worth asking them again?
@@ -337,10 +368,10 @@ void Owner::review(std::uint64_t number, Instant now) {
 
   if (heard || is_tired(poll, now)) failing_[poll.range()] = !heard;
   poll.finding.majority_heard = heard;
-  if (now - poll.began >= kSlow && rival == nullptr) {
-    throttle_.on_slow(pending_.size(), number, pending_.newest());
-  } else {
-    throttle_.on_quick(pending_.size());
+  if (now - poll.began < kSlow || rival != nullptr) {
+    throttle_.on_quick(pending_.size() - stranded_);
+  } else if (!poll.is_stranded) {
+    throttle_.on_slow(pending_.size() - stranded_, number, pending_.newest());
   }
   fetches_.end(number);
   probing_.erase(number);
@@ -352,14 +383,17 @@ void Owner::review_read_back(Poll& poll, Instant now) {
   for (const Ballot& ballot : poll.ballots) {
     if (ballot.has_sought) holders.push_back(ballot.voter);
   }
-  poll.finding.is_stored = layout_.history(poll.range()).is_quorum(holders);
+  const History& history = layout_.history(poll.range());
+  poll.finding.is_stored = history.is_quorum(holders);
+  poll.finding.majority_heard = history.decides(poll.voters(true, true));
   const bool has_hope = now - poll.began < kClaimWindow && (awaits_votes(poll) || !is_tired(poll, now));
-  if (poll.finding.is_stored || !has_hope)
+  if ((poll.finding.is_stored && poll.finding.majority_heard) || !has_hope)
     pending_.remove(poll.ticket.attempt.number, [&](Poll& ended) { finish(ended, false); });
 }
 
 void Owner::finish(Poll& poll, bool won) {
   const OnFinding on_finding = std::exchange(poll.on_finding, nullptr);
+  set_stranded(poll, false);
   if (won) {
     won_.insert(poll.ticket.attempt.number);
     poll.finding.won = std::move(poll.ticket);
@@ -390,7 +424,7 @@ void Owner::finish(Poll& poll, bool won) {
 void Owner::start_queued(Instant now) {
   while (!queue_.empty()) {
     const bool overdue = now - queue_.front().since >= kMaxQueueing || queue_.front().ticket.is_withdrawn();
-    if (!overdue && !throttle_.allows_another(pending_.size())) return;
+    if (!overdue && !has_room()) return;
     Queued claim = std::move(queue_.front());
     queue_.pop_front();
     if (overdue) {
@@ -441,11 +475,12 @@ void Owner::handle_session(NodeId voter) {
 }
 
 void Owner::tick(Instant now) {
-  ticks_cut_off_ = links_.reaches_most_seats() ? 0 : ticks_cut_off_ + 1;
+  survey_reach();
   // Callbacks may start attempts, which wait for the next tick.
   pending_.for_each([&](std::uint64_t number, Poll& poll) {
     if (const auto source = fetches_.source_of(number); source && !links_.reachable(*source))
       fetches_.end(number);
+    set_stranded(poll, ticks_cut_off_[poll.range()] > 0);
     review(number, now);
     if (pending_.find(number) == nullptr || awaits_votes(poll) || nearest_offer(poll) != nullptr) return;
     repair(poll);
@@ -453,8 +488,7 @@ void Owner::tick(Instant now) {
   });
   start_fetches();
   start_queued(now);
-  releases_.tick(
-      [this](NodeId voter) { return ticks_cut_off_ >= kTicksUntilCutOff && !links_.reachable(voter); });
+  releases_.tick([this](NodeId voter, Range range) { return is_cut_off(range) && !links_.reachable(voter); });
   if (now < next_repeat_) return;
   next_repeat_ = now + kRepeatPeriod;
   for (auto& [voter, outbox] : outboxes_) outbox.repeat_failed();

@@ -72,8 +72,9 @@ class Owner {
              Answers answers = Answers::of_any_voter, std::shared_ptr<Holds> holds = {});
   void look_up(const Key& key, OnFinding on_finding, Instant now, Answers answers = Answers::of_any_voter);
   /// Asks whether a quorum has the attempt in that state, or a later one. A full voter confirms updates that
-  /// it drops, so only this shows that one is stored.
-  void read_back(const Attempt& attempt, std::function<void(bool is_stored)> on_read, Instant now);
+  /// it drops, so only this shows that one is stored. With `may_lack_room`, a voter also counts if as many
+  /// other attempts hold the key as it can store.
+  void read_back(const Attempt& attempt, OnFinding on_finding, Instant now, bool may_lack_room = false);
   /// Tells the voters what became of an attempt, which need not be ours.
   void settle(const Ticket& ticket, State state, std::string_view answer = {});
   /// Starts the retention of a claim anew, at the voters within reach.
@@ -125,6 +126,8 @@ class Owner {
     Answers answers{};
     std::optional<Attempt> sought;  ///< By read_back().
     bool is_probing = false;        ///< It is not sent until one of its voters has been heard.
+    bool is_stranded = false;
+    bool may_lack_room = false;
 
     [[nodiscard]] Range range() const { return range_of(ticket.attempt.key); }
     [[nodiscard]] bool only_looks() const { return ticket.attempt.request == Request::look; }
@@ -144,6 +147,7 @@ class Owner {
 
   void start(Ticket ticket, std::string note, OnFinding on_finding, Instant now, Answers answers);
   void enter_open_term(Poll& poll);
+  void set_stranded(Poll& poll, bool is_stranded);
   void ask_voters(Poll& poll);
   [[nodiscard]] bool hears_a_voter(const Poll& poll);
   void ask_after_probes();
@@ -152,6 +156,10 @@ class Owner {
   [[nodiscard]] bool congested(NodeId voter);
   [[nodiscard]] bool usable(NodeId voter);
   [[nodiscard]] bool awaits_votes(const Poll& poll) const;
+  void survey_reach();
+  /// Whether so many of its voters are out of reach that no replacement would help.
+  [[nodiscard]] bool is_cut_off(Range range) const;
+  [[nodiscard]] bool has_room() const;
   [[nodiscard]] bool is_tired(const Poll& poll, Instant now) const;
   [[nodiscard]] bool should_wait(const Poll& poll, bool heard, Instant now) const;
   void review(std::uint64_t number, Instant now);
@@ -174,8 +182,10 @@ class Owner {
   std::map<NodeId, Outbox> outboxes_;
   RangeSet failing_;  ///< Their last claim found no majority, so the next does not wait for one.
   Instant next_repeat_;
-  std::uint64_t ticks_cut_off_ =
-      0;  ///< From most seats. Ticks, so that a pause of this process does not count.
+  /// From most seats, or most of the range's voters. Ticks, so that a pause of this process does not count.
+  ByRange<std::uint64_t> ticks_cut_off_{};
+  size_t stranded_ =
+      0;  ///< Polls in such ranges. They are no load on the voters, so the throttle omits them.
 
   std::set<std::uint64_t> probing_;
   Releases releases_{run_};

@@ -6,7 +6,7 @@ namespace seawall::ledger {
 
 void Releases::await(const Ticket& ticket) {
   if (ticket.holders.empty()) return ticket.holds->end_one();
-  awaited_[ticket.attempt.number] = {ticket.holds, ticket.holders};
+  awaited_[ticket.attempt.number] = {ticket.holds, ticket.holders, range_of(ticket.attempt.key)};
 }
 
 void Releases::confirm(NodeId voter, std::string_view updates, const Layout& layout) {
@@ -25,11 +25,11 @@ void Releases::confirm(NodeId voter, std::string_view updates, const Layout& lay
   }
 }
 
-void Releases::tick(const std::function<bool(NodeId)>& is_lost) {
+void Releases::tick(const std::function<bool(NodeId, Range)>& is_lost) {
   absl::erase_if(awaited_, [&](auto& awaited) {
     Release& release = awaited.second;
     const auto is_missed = [&](NodeId holder) {
-      return is_lost(holder) && std::ranges::count(release.confirmed, holder) == 0;
+      return is_lost(holder, release.range) && std::ranges::count(release.confirmed, holder) == 0;
     };
     if (++release.ticks < kPatienceTicks && std::ranges::none_of(release.holders, is_missed)) return false;
     release.holds->is_stuck = true;

@@ -20,13 +20,14 @@ class Releases {
   /// The voter has these updates on its disk.
   void confirm(NodeId voter, std::string_view updates, const Layout& layout);
   /// One that needs a voter which `is_lost` is overdue at once.
-  void tick(const std::function<bool(NodeId)>& is_lost);
+  void tick(const std::function<bool(NodeId, Range)>& is_lost);
   [[nodiscard]] bool empty() const { return awaited_.empty(); }
 
  private:
   struct Release {
     std::shared_ptr<Holds> holds;
     Ticket::Voters holders;
+    Range range = 0;
     Ticket::Voters confirmed;
     std::uint64_t ticks = 0;
   };

@@ -24,8 +24,8 @@ class KeyEditions {
     bool repeat_lost = false;
     bool is_present = false;
     bool conflicts = false;
-    bool was_used = false;
-    bool awaits_record = true;  ///< It may have stored keys, and the record does not say so yet.
+    mutable bool was_used = false;  ///< Also when a claim under it is renewed or settled.
+    bool awaits_record = true;      ///< It may have stored keys, and the record does not say so yet.
     /// Meanwhile it takes keys only for the hosts of these, if there are any. Another gateway may have given
     /// any other host to a service that this one has never heard of.
     std::vector<config::Clients> recorded_clients;

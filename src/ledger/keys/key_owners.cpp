@@ -21,9 +21,9 @@ void advance(KeyOwners::Run& run, ipc::ShardId shard) {
 
 KeyOwners::KeyOwners(node::Node& node, Station& station) : node_(node), station_(station) {
   runs_[node.mesh().run().value].gateway = node.self().name;
-  for (const Path& folder : {node.directories().state, node.directories().runtime})
-    ended_[node.self().id].merge(
-        follow_earlier_runs(folder, node.self().address.to_string(), node.mesh().run().value));
+  // Not in the state folder, where a clone of the disk would pass for a reboot.
+  ended_[node.self().id] = follow_earlier_runs(node.directories().runtime, node.self().address.to_string(),
+                                               node.mesh().run().value);
 }
 
 void KeyOwners::note_shard(ipc::ShardId shard) {

@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "config/clients.hpp"
 #include "identity/secret_file.hpp"
 #include "ledger/compression.hpp"
 #include "ledger/wire.hpp"
@@ -78,6 +79,11 @@ Key Keyring::key_of(const KeyedRequest& request) const {
 
 Key Keyring::key_after_redirect(const Key& key) const {
   return hash({"redirect", as_text(key)});
+}
+
+Key Keyring::footprint_of(const KeyedRequest& request) const {
+  return hash({"footprint", request.key, config::host_in(request.host), request.method, request.target,
+               request.body});
 }
 
 // The key is part of each hash, so equal bodies or credentials under different keys do not look alike.

@@ -44,8 +44,9 @@ bool OtherScopes::refuses(const KeyUse& seeker) const {
   const auto is_refused = [&](const std::string& host) {
     return may_hold(host) && clients_in(seeker).gets(host);
   };
-  return scopes.empty() && (successors.empty() || std::ranges::any_of(use.hosts(), is_refused) ||
-                            std::ranges::any_of(seeker.hosts(), is_refused));
+  return scopes.empty() && !seeks_footprints &&
+         (successors.empty() || std::ranges::any_of(use.hosts(), is_refused) ||
+          std::ranges::any_of(seeker.hosts(), is_refused));
 }
 
 std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::vector<KeyUse>& present,
@@ -67,24 +68,27 @@ std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::v
         other.use.key_fields().empty() || std::ranges::equal(other.use.key_fields(), use.key_fields());
     if ((has_same_keys && share_a_scope(other.use, use)) || !share_a_host(other.clients, own)) continue;
     // Of two services that run side by side, the default claims a name's keys for the one that lists it.
-    const bool claims_for_both = is_present && other.clients.is_default() && is_among(other.use, present);
+    const bool is_present_default = other.clients.is_default() && is_among(other.use, present);
+    const bool claims_for_both = is_present && is_present_default;
     Link link = claims_for_both ? Link::none : link_between(own, other.clients);
     for (const config::Clients& past : own_past) link = std::max(link, link_between(past, other.clients));
-    if (claims_for_both && link == Link::none) continue;
+    const bool has_same_port = share_a_port(own, other.clients);
+    other.is_beside = link == Link::none && has_same_port && is_present_default;
+    other.is_mutual = claims_for_both && own.is_default();
+    if (claims_for_both && link == Link::none && !has_same_port) continue;
 
     other.scopes = readable_scopes(other.use, use);
     // A refusal takes more evidence than a search does.
     const bool is_surely_moved =
         link == Link::endpoint ? !claims_for_both : link == Link::name && !other.clients.is_default();
-    if (other.scopes.empty() && !is_surely_moved) continue;
-    if (link < (other.scopes.empty() ? Link::endpoint : Link::name)) {
+    other.seeks_footprints = other.scopes.empty() && !is_surely_moved;
+    if (!other.is_beside && link < (other.scopes.empty() ? Link::endpoint : Link::name)) {
       for (const KeyUse& successor : present) {
         config::Clients clients = clients_in(successor);
         if (share_a_scope(successor, other.use) && share_a_port(clients, other.clients))
           other.successors.push_back(std::move(clients));
       }
     }
-    const bool has_same_port = share_a_port(own, other.clients);
     other.is_near = has_same_port || link != Link::none;
     // Keys that are claimed in both scopes can clash. That must not follow from a new service on another
     // port, nor from an upgrade, which ends every use that lacks `neighbours`.

@@ -1,6 +1,6 @@
 // A client retries at its host name, wherever an edit of mesh.toml has made that lead. So a key is sought in
 // the scopes of every recorded use that could take the request's host, at any address. The one exception is a
-// service that still takes that host at an address of its own, with nothing to link the two.
+// service that still takes that host on a port of its own, with nothing to link the two.
 #pragma once
 
 #include "config/key_scope.hpp"
@@ -21,11 +21,15 @@ struct OtherScopes {
   KeyUse use;
   config::Clients clients;
   std::vector<config::Clients> successors;  ///< They have kept whichever of those hosts they get.
-  /// None if accounts there go by a certificate that this service does not ask for. It must then refuse.
+  /// None if accounts there go by a certificate that this service does not ask for. It must then refuse,
+  /// or seek footprints if nothing shows that a host has moved.
   std::vector<config::KeyScope> scopes;
   bool is_near = false;        ///< The two services have had a port in common.
   bool always_claims = false;  ///< A gateway may still send those hosts there, and not know of this service.
   Clash clash = Clash::any;
+  bool seeks_footprints = false;
+  bool is_beside = false;  ///< A default service on the same port, from which only DNS can move a host.
+  bool is_mutual = false;  ///< Each of the two only reads the other's scopes.
 
   /// For a host as from config::host_in().
   [[nodiscard]] bool may_hold(const std::string& host) const;

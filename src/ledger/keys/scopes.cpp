@@ -4,6 +4,7 @@
 
 #include "ledger/claim/claimant.hpp"
 #include "ledger/kept_request.hpp"
+#include "ledger/keys/footprint.hpp"
 #include "ledger/keys/key_account.hpp"
 
 namespace seawall::ledger {
@@ -48,6 +49,7 @@ void add_scope(std::vector<Scope>& scopes, Scope scope) {
   const auto equal = std::ranges::find(scopes, scope);
   if (equal == scopes.end()) return scopes.push_back(std::move(scope));
   equal->always_claims |= scope.always_claims;
+  equal->is_read_last |= scope.is_read_last;
   equal->clash = std::max(equal->clash, scope.clash);
 }
 
@@ -63,6 +65,12 @@ bool may_pass(const Scope& scope, const Decision& decision) {
          (scope.clash == Clash::same_host ? rivals.have_other_host : rivals.are_unrelated);
 }
 
+bool needs_footprints(const KeyEditions::Edition& edition, std::string_view host) {
+  return std::ranges::any_of(edition.others, [&](const OtherScopes& other) {
+    return other.seeks_footprints && other.may_hold(config::host_in(host));
+  });
+}
+
 /// One request's claims in all its scopes.
 class Search : public std::enable_shared_from_this<Search> {
  public:
@@ -76,8 +84,10 @@ class Search : public std::enable_shared_from_this<Search> {
     auto scopes = scopes_of(edition_, request_.get(), request_.get().host);
     if (!scopes) return claimant_.refuse(std::move(on_decision_));
     for (Scope& scope : *scopes) {
+      reads_last_ |= scope.is_read_last;
       const auto tried = std::ranges::find(tries_, scope, &Try::scope);
       const size_t index = tried - tries_.begin();
+      if (scope.is_read_last && !scope.always_claims && stage_ != Stage::reading) continue;
       if (tried == tries_.end()) {
         tries_.push_back({std::move(scope)});
       } else if (tried->scope.always_claims || tried->decision || !scope.always_claims) {
@@ -88,10 +98,12 @@ class Search : public std::enable_shared_from_this<Search> {
       ++awaited_;
       tries_[index].scope.always_claims ? claim(index) : claim_if_used(index);
     }
-    if (awaited_ == 0) conclude();
+    if (awaited_ == 0) go_on();
   }
 
  private:
+  enum class Stage : std::uint8_t { claiming, leaving_footprint, reading };
+
   struct Try {
     Scope scope;
     std::optional<Decision> decision;  ///< None from a scope that is only read, and lacks the request.
@@ -124,10 +136,30 @@ class Search : public std::enable_shared_from_this<Search> {
 
   void hear(size_t index, std::optional<Decision> decision) {
     tries_[index].decision = std::move(decision);
-    if (--awaited_ > 0) return;
+    if (--awaited_ == 0) go_on();
+  }
+
+  void go_on() {
+    std::optional<Claim>& own = tries_.front().decision->claim;
     // A gateway with an old roster hears the record only on the way to its votes.
-    tries_.front().decision->claim&& version_ != claimant_.editions().version() ? try_new_scopes()
-                                                                                : conclude();
+    if (own && version_ != claimant_.editions().version()) return try_new_scopes();
+    if (std::ranges::any_of(tries_, [](const Try& one) { return one.decision && !one.decision->claim; }))
+      return conclude();
+    if (stage_ == Stage::claiming && !request_.get().holders.empty()) {
+      stage_ = Stage::leaving_footprint;
+      return own->keep(leave_footprint(claimant_, request_.get(), hear_of_footprints()));
+    }
+    if (std::exchange(stage_, Stage::reading) != Stage::reading && reads_last_) return try_new_scopes();
+    if (needs_footprints(edition_, request_.get().host) && !std::exchange(has_sought_footprints_, true))
+      return seek_footprint(claimant_, request_.get(), hear_of_footprints());
+    conclude();
+  }
+
+  OnFootprints hear_of_footprints() {
+    return [self = shared_from_this()](Verdict verdict) {
+      if (verdict != Verdict::proceed) self->tries_.push_back({.decision = Decision{verdict}});
+      self->go_on();
+    };
   }
 
   void conclude() {
@@ -145,6 +177,9 @@ class Search : public std::enable_shared_from_this<Search> {
   std::vector<Try> tries_;
   size_t awaited_ = 0;
   std::uint64_t version_ = 0;
+  Stage stage_ = Stage::claiming;
+  bool reads_last_ = false;
+  bool has_sought_footprints_ = false;
 };
 
 }  // namespace
@@ -156,13 +191,15 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   scopes.push_back({edition.scopes.front(), std::string(request.account)});
   const std::span holders(request.holders.empty() ? no_certificate : request.holders);
   const auto add = [&](const config::KeyScope& rule, size_t first_holder, bool always_claims,
-                       bool is_anothers, std::string_view other_key = {}, Clash clash = Clash::any) {
+                       const OtherScopes* other = nullptr, std::string_view other_key = {}) {
+    const bool is_anothers = other != nullptr;
     for (const KeyHolder& holder : holders.subspan(first_holder))
       add_scope(scopes, {rule, account_in(rule, holder.name, request.fields),
-                         always_claims && holder.always_claims, is_anothers, std::string(other_key), clash});
+                         always_claims && holder.always_claims, is_anothers, std::string(other_key),
+                         is_anothers ? other->clash : Clash::any, is_anothers && other->is_mutual});
   };
-  add(edition.scopes.front(), 1, true, false);
-  if (edition.scopes.size() > 1) add(edition.scopes.back(), 0, true, false);
+  add(edition.scopes.front(), 1, true);
+  if (edition.scopes.size() > 1) add(edition.scopes.back(), 0, true);
   if (edition.others.empty() && edition.recorded_clients.empty()) return scopes;
 
   const std::string name = config::host_in(host.value_or(""));
@@ -170,13 +207,14 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   if (host && !edition.recorded_clients.empty() && std::ranges::none_of(edition.recorded_clients, gets_host))
     return std::nullopt;
   for (const OtherScopes& other : edition.others) {
+    if (other.seeks_footprints || (other.is_beside && !host)) continue;
     if (!(host ? other.may_hold(name) : other.may_hold_any_of(clients_in(edition.use)))) continue;
     if (host && other.scopes.empty()) return std::nullopt;
     // The trace of a redirect has a key that is in no header.
     const std::string_view key = key_in(other.use, request.fields);
     const bool has_other_key = key != request.key && key_in(edition.use, request.fields) == request.key;
     for (const config::KeyScope& rule : other.scopes)
-      add(rule, 0, other.always_claims, true, has_other_key ? key.substr(0, kMaxKeyBytes) : "", other.clash);
+      add(rule, 0, other.always_claims, &other, has_other_key ? key.substr(0, kMaxKeyBytes) : "");
   }
   return scopes;
 }

@@ -14,6 +14,9 @@ struct Scope {
   bool is_anothers = false;   ///< It is one of the edition's `others`.
   std::string other_key;      ///< If the request's key there is that of another header.
   Clash clash = Clash::any;
+  /// Only after the claims have won. Of two requests that each read where the other claims, one then sees the
+  /// other.
+  bool is_read_last = false;
 
   bool operator==(const Scope& other) const {
     return rule.service == other.rule.service && account == other.account && other_key == other.other_key;

@@ -62,7 +62,15 @@ Roster with_nodes_of(const Roster& wish, Roster roster) {
   auto origins = wish.origins();
   for (Roster::Origin& origin : origins) {
     const Roster::Origin* known = find_origin(roster, origin.name());
-    origin.set_retired(known != nullptr && known->retired());
+    const auto was_retired = [&](const Roster::Node& gateway) {
+      return std::ranges::any_of(roster.origins(), [&](const Roster::Origin& earlier) {
+        return earlier.retired() &&
+               std::ranges::count(earlier.gateways(), gateway.id(), &Roster::Node::id) > 0 &&
+               std::ranges::count(wish.origins(), earlier.name(), &Roster::Origin::name) == 0;
+      });
+    };
+    origin.set_retired(known != nullptr ? known->retired()
+                                        : std::ranges::any_of(origin.gateways(), was_retired));
   }
   // If the file has lost every origin that was not retired, the retired ones are all there is.
   *roster.mutable_origins() =

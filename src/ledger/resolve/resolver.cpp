@@ -46,9 +46,9 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
     Claimant& claimant = gateway_.claimant();
     if (steps_.empty()) return claimant.look_up(key_, std::bind_front(&Resolver::check, shared_from_this()));
     claimant.settle({steps_.front()}, steps_.front().state, change_.resolution.answer);
-    const auto on_read = [self = shared_from_this()](bool is_stored) {
+    const auto on_read = [self = shared_from_this()](const Finding& read) {
       self->steps_.pop_front();
-      is_stored ? self->take_step() : self->on_done_(self->key_, kNotStored);
+      read.is_stored ? self->take_step() : self->on_done_(self->key_, kNotStored);
     };
     claimant.owner().read_back(steps_.front(), on_read, Clock::now());
     claimant.flush_soon();

@@ -1,5 +1,7 @@
 #include "proxy/keys/digests.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 
 namespace seawall::proxy {
@@ -25,20 +27,44 @@ std::string digest_of(std::string_view bytes) {
   return digest;
 }
 
+TrailersDigest TrailersDigest::of(std::vector<Field> trailers) {
+  const auto hash = [&] {
+    std::string text;
+    write_body(text, {}, {Framing::Kind::chunked}, true, trailers);
+    return digest_of(text);
+  };
+  std::string as_sent = hash();
+  for (Field& field : trailers) absl::AsciiStrToLower(&field.name);
+  return {hash(), std::move(as_sent)};
+}
+
 TailHasher::TailHasher(std::uint64_t limit) : limit_(limit) {
   EVP_DigestInit_ex(hash_.get(), sha256(), nullptr);
 }
 
+std::string_view TailHasher::covered_part(std::string_view bytes) const {
+  return bytes.substr(0, limit_ - std::min(bytes_, limit_));
+}
+
 void TailHasher::add(std::string_view bytes) {
-  const std::string_view covered = bytes.substr(0, limit_ - std::min(bytes_, limit_));
-  EVP_DigestUpdate(hash_.get(), covered.data(), covered.size());
+  EVP_DigestUpdate(hash_.get(), bytes.data(), covered_part(bytes).size());
   bytes_ += bytes.size();
 }
 
-TailDigest TailHasher::finish(std::optional<std::uint64_t> whole_bytes) {
+std::string TailHasher::digest_with(std::string_view end) const {
+  const decltype(hash_) copy(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  EVP_MD_CTX_copy_ex(copy.get(), hash_.get());
+  EVP_DigestUpdate(copy.get(), end.data(), covered_part(end).size());
   std::string digest(kDigestBytes, '\0');
-  EVP_DigestFinal_ex(hash_.get(), as_output(digest), nullptr);
-  return {std::move(digest), std::min(bytes_, limit_), whole_bytes};
+  EVP_DigestFinal_ex(copy.get(), as_output(digest), nullptr);
+  return digest;
+}
+
+TailDigest TailHasher::finish(std::optional<std::uint64_t> whole_bytes, const TrailersDigest& trailers) {
+  const size_t more = trailers.digest.size();
+  if (whole_bytes) *whole_bytes += more;
+  return {digest_with(trailers.digest), std::min(bytes_ + more, limit_), whole_bytes,
+          digest_with(trailers.earlier_digest)};
 }
 
 }  // namespace seawall::proxy

@@ -23,6 +23,7 @@ struct Keyed {
   std::string cookies;
   bool may_seek_challenge = false;
   std::vector<ledger::KeyHolder> holders;
+  std::string earlier_body_digest;
 
   /// Where a declining redirect to this request is kept.
   [[nodiscard]] std::string trace_key() const;

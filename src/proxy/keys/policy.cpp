@@ -11,6 +11,7 @@
 #include "ledger/keys/key_account.hpp"
 #include "ledger/request.hpp"
 #include "proxy/http/grpc.hpp"
+#include "proxy/http/request_id.hpp"
 #include "proxy/keys/credentials.hpp"
 #include "proxy/keys/digests.hpp"
 #include "proxy/keys/redirect.hpp"
@@ -50,6 +51,9 @@ constexpr auto kVaryingFields = names(
     // gRPC's retry count and tracing
     "grpc-previous-rpc-attempts", "grpc-trace-bin", "grpc-tags-bin");
 constexpr auto kVaryingPrefixes = names("X-B3-", "X-Datadog-");
+/// Releases up to 0.3.0 compared these too, and passed a client's own request id on.
+constexpr auto kOnceCompared =
+    names(kRequestIdField, "grpc-previous-rpc-attempts", "grpc-trace-bin", "grpc-tags-bin");
 /// Each doubles the digests of a request that has it.
 constexpr size_t kMostNewlyVarying = 4;
 
@@ -169,7 +173,8 @@ std::string_view KeyPolicy::credential_of(const Head& request, const Sender& sen
   return sender.certificate ? std::string_view(sender.certificate->subject) : "";
 }
 
-Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string body_digest) const {
+Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string body_digest,
+                          std::span<const Field> removed) const {
   const std::string& name = *key_field(request);
   Keyed keyed;
   keyed.key = without_quotes(*request.find(name));
@@ -177,7 +182,7 @@ Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string
   keyed.holders = holders_of(sender);
   keyed.account = account_.of(request, first_holder(keyed.holders));
   keyed.fields = possible_account_fields(request);
-  set_credentials(keyed, request, sender, name);
+  set_credentials(keyed, request, sender, name, removed);
   keyed.method = request.method;
   keyed.host = host_of(request, sender);
   keyed.target = request.target;
@@ -190,9 +195,9 @@ Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string
 
 // Where nothing else says who the client is, its address must be equal too.
 void KeyPolicy::set_credentials(Keyed& keyed, const Head& request, const Sender& sender,
-                                std::string_view key_field) const {
+                                std::string_view key_field, std::span<const Field> removed) const {
   keyed.credential = digest_of_fields(request, key_field, {});
-  for (std::string& digest : earlier_digests(request, key_field))
+  for (std::string& digest : earlier_digests(request, key_field, removed))
     keyed.earlier_credentials.push_back(std::move(digest));
   const auto has_credential = [&](const auto& is_named) {
     return std::ranges::any_of(request.fields, [&](const Field& field) {
@@ -223,7 +228,8 @@ void KeyPolicy::set_credentials(Keyed& keyed, const Head& request, const Sender&
 }
 
 // The first attempt may be from before any of the service's own varying fields were listed.
-std::vector<std::string> KeyPolicy::earlier_digests(const Head& request, std::string_view key_field) const {
+std::vector<std::string> KeyPolicy::earlier_digests(const Head& request, std::string_view key_field,
+                                                    std::span<const Field> removed) const {
   std::vector<std::string_view> present;
   for (const std::string& name : std::views::reverse(varying_fields_)) {
     if (present.size() < kMostNewlyVarying && request.find(name) != nullptr) present.push_back(name);
@@ -235,6 +241,16 @@ std::vector<std::string> KeyPolicy::earlier_digests(const Head& request, std::st
       if ((choice >> i & 1U) != 0) unlisted.push_back(present[i]);
     }
     digests.push_back(digest_of_fields(request, key_field, unlisted));
+  }
+  const auto is_own_id = [](const Field& field) { return field.is(kRequestIdField); };
+  const auto is_sent = [&](std::string_view name) {
+    return name != kRequestIdField && request.find(name) != nullptr;
+  };
+  if (std::ranges::any_of(removed, is_own_id) || std::ranges::any_of(kOnceCompared, is_sent)) {
+    Head as_then = request;
+    as_then.remove(kRequestIdField);
+    std::ranges::copy_if(removed, std::back_inserter(as_then.fields), is_own_id);
+    digests.push_back(digest_of_fields(as_then, key_field, kOnceCompared));
   }
   return digests;
 }
@@ -257,8 +273,9 @@ std::string KeyPolicy::digest_of_fields(const Head& request, std::string_view ke
 bool KeyPolicy::may_vary(const Field& field, Names unlisted) const {
   const auto is_named = [&](std::string_view name) { return field.is(name); };
   const auto begins = [&](std::string_view start) { return starts_ignoring_case(field.name, start); };
-  return std::ranges::any_of(kVaryingFields, is_named) || std::ranges::any_of(kVaryingPrefixes, begins) ||
-         (std::ranges::any_of(varying_fields_, is_named) && std::ranges::none_of(unlisted, is_named));
+  return (std::ranges::any_of(kVaryingFields, is_named) || std::ranges::any_of(kVaryingPrefixes, begins) ||
+          std::ranges::any_of(varying_fields_, is_named)) &&
+         std::ranges::none_of(unlisted, is_named);
 }
 
 bool KeyPolicy::declines(const Head& answer) const {

@@ -22,8 +22,9 @@ class KeyPolicy {
   [[nodiscard]] bool has_key(const Head& request) const { return key_field(request) != nullptr; }
   /// Without its quotes. Empty if it has none.
   [[nodiscard]] std::string_view key_of(const Head& request) const;
-  /// For a head that has a key, as the application will get it.
-  [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest) const;
+  /// For a head that has a key, as the application will get it, and the fields that it has lost on the way.
+  [[nodiscard]] Keyed describe(const Head& request, const Sender& sender, std::string body_digest,
+                               std::span<const Field> removed = {}) const;
   /// Stands for the account that its key belongs to. Empty without a key, or if the service has no accounts.
   [[nodiscard]] std::string key_account_of(const Head& request, const Sender& sender) const;
   /// The first field that holds a credential, or else the certificate's subject. Empty without either.
@@ -46,11 +47,11 @@ class KeyPolicy {
   /// The first of the key fields that the request has, or null if it does not concern the ledger.
   [[nodiscard]] const std::string* key_field(const Head& request) const;
   /// Once its account and holders are set.
-  void set_credentials(Keyed& keyed, const Head& request, const Sender& sender,
-                       std::string_view key_field) const;
-  [[nodiscard]] std::vector<std::string> earlier_digests(const Head& request,
-                                                         std::string_view key_field) const;
-  /// Both go by the service's varying fields less `unlisted`.
+  void set_credentials(Keyed& keyed, const Head& request, const Sender& sender, std::string_view key_field,
+                       std::span<const Field> removed) const;
+  [[nodiscard]] std::vector<std::string> earlier_digests(const Head& request, std::string_view key_field,
+                                                         std::span<const Field> removed) const;
+  /// Both go by the varying fields less `unlisted`.
   [[nodiscard]] std::string digest_of_fields(const Head& request, std::string_view key_field,
                                              Names unlisted) const;
   [[nodiscard]] bool may_vary(const Field& field, Names unlisted) const;

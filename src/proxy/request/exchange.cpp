@@ -176,8 +176,8 @@ Task<std::optional<Trouble>> Exchange::read_request() {
 Task<> Exchange::await_turn() {
   const std::string_view key = request_.is_long() ? "" : service_->keys.key_of(request_.head());
   return history_.turn->await(history_, key, [this] {
-    ticket_ = context_.admitter.claim_early(
-        service_->name, service_->keys.describe(request_.head(), sender_, request_.start_digest()));
+    ticket_ = context_.admitter.claim_early(service_->name,
+                                            request_.describe_key(service_->keys, sender_, sent_fields_));
   });
 }
 
@@ -254,7 +254,7 @@ void Exchange::ask(Duration waited, bool found_no_application) {
   Query query = describe(waited, found_no_application);
   keyed_ = service_->keys.has_key(request_.head());
   if (keyed_) {
-    query.keyed = service_->keys.describe(request_.head(), sender_, request_.start_digest());
+    query.keyed = request_.describe_key(service_->keys, sender_, sent_fields_);
     key_ = query.keyed->key;
   }
   if (!ticket_) ticket_ = context_.admitter.new_ticket();

@@ -16,11 +16,7 @@ std::optional<Trouble> IncomingRequest::take_input() {
   pace_.charge(Clock::now() - began);
   if (is_long()) tail_hasher_->add(std::string_view(tail()).substr(hashed));
   if (is_whole()) std::erase_if(trailers(), describes_client);
-  if (is_whole() && !trailers().empty()) {
-    std::string text;
-    write_body(text, {}, {Framing::Kind::chunked}, true, trailers());
-    trailers_digest_ = digest_of(text);
-  }
+  if (is_whole() && !trailers().empty()) trailers_digest_ = TrailersDigest::of(trailers());
   return trouble;
 }
 
@@ -87,14 +83,17 @@ void IncomingRequest::hash_tail_up_to(std::uint64_t bytes) {
   if (is_long()) tail_hasher_.emplace(bytes).add(tail());
 }
 
-std::string IncomingRequest::start_digest() const {
-  return digest_of(start_of_body_) + (is_long() ? "+" : trailers_digest_);
+Keyed IncomingRequest::describe_key(const KeyPolicy& policy, const Sender& sender, const SentFields& sent) {
+  const std::string start = digest_of(start_of_body_);
+  const auto& [trailers, earlier] = trailers_digest_;
+  Keyed keyed = policy.describe(head(), sender, start + (is_long() ? "+" : trailers), sent.removed());
+  if (!is_long() && earlier != trailers) keyed.earlier_body_digest = start + earlier;
+  return keyed;
 }
 
 std::optional<TailDigest> IncomingRequest::tail_digest() {
   if (!tail_hasher_) return std::nullopt;
-  tail_hasher_->add(trailers_digest_);
-  if (is_whole()) return tail_hasher_->finish(tail_hasher_->bytes());
+  if (is_whole()) return tail_hasher_->finish(tail_hasher_->bytes(), trailers_digest_);
   const Framing stated = framing();
   const bool has_length = stated.kind == Framing::Kind::length;
   return tail_hasher_->finish(has_length ? std::optional(stated.length - kHeldBodyBytes) : std::nullopt);

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "proxy/http/request.hpp"
+#include "proxy/http/sent_fields.hpp"
 #include "proxy/keys/digests.hpp"
 #include "proxy/request/arrival.hpp"
 #include "proxy/worker/context.hpp"
@@ -61,9 +62,9 @@ class IncomingRequest {
   /// Its client may pause as it likes, and may wait for a part of the answer before it goes on.
   [[nodiscard]] bool is_stream() const { return is_stream_; }
 
-  /// The two digests depend on the body and trailers alone, not on framing or on how they were cut into
-  /// reads.
-  [[nodiscard]] std::string start_digest() const;
+  /// The digests of these two depend on the body and trailers alone, not on framing or on how they were cut
+  /// into reads.
+  [[nodiscard]] Keyed describe_key(const KeyPolicy& policy, const Sender& sender, const SentFields& sent);
   /// Call once. It covers what has been read. Nothing unless the body is long.
   std::optional<TailDigest> tail_digest();
   /// From read_start_of_body() on. See route_of().
@@ -118,7 +119,7 @@ class IncomingRequest {
   std::uint64_t route_ = 0;
   std::string start_of_body_;
   std::optional<TailHasher> tail_hasher_;
-  std::string trailers_digest_;  // empty if there are none
+  TrailersDigest trailers_digest_;
   bool is_stream_ = false;
 };
 

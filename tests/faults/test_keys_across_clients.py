@@ -1,0 +1,54 @@
+"""Retries that reach another service, or come under another certificate, with no edit that shows it."""
+import uuid
+
+from rig.mesh import Mesh, Service
+from rig.shell import require, sh, together, until
+from test_neighbouring_services import ACCOUNTS, HOSTS, SECOND, served
+from test_whose_key import holder_of, with_client_certificates
+
+
+def test_a_payment_that_is_sent_to_two_defaults_at_once_runs_once():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[Service(), Service("shop", address=SECOND)]).up()
+    clients = [served(mesh, 0), served(mesh, 1)]
+    for key in (f"order-{n}" for n in range(8)):
+        together(lambda client: client.ask(key=key), clients)
+        assert until(lambda: clients[0].ask(key=key).status == 200, 10)
+        assert mesh.runs(key) == 1
+    assert [client.ask(key="equal", headers={"Host": f"{n}.example"}).label for n, client in enumerate(clients)] == ["200", "200"]
+
+
+def test_a_second_accounts_equal_key_is_found_when_the_firsts_has_gone():
+    mesh = Mesh(services=[Service(), Service("pages", address=SECOND, lines=HOSTS)], extra=ACCOUNTS).up()
+    mesh.lose(["order"], headers={"Account": "m1"})
+    require(until(lambda: mesh.ask(key="order", headers={"Account": "m2"}).status == 200, 10), "the payment failed")
+    mesh.must("ledger resolve order not-run --service payments --account m1 --host pay.example")
+    assert served(mesh, 1).ask(key="order", headers={"Account": "m2"}).label == "200 replay"
+
+
+def test_a_random_key_is_known_under_a_certificate_with_other_names():
+    mesh, key = with_client_certificates().up(), str(uuid.uuid5(uuid.NAMESPACE_DNS, "order"))
+    assert holder_of(mesh, "/", "DNS:old").ask(key=key).label == "200"
+    renamed = holder_of(mesh, "/", "DNS:new")
+    assert [renamed.ask(key=key).label for _ in range(2)] == ["409 key_answer_withheld"] * 2
+    assert mesh.runs(key) == 1
+    assert renamed.ask(key=key, body=b"another payment").label == "200"
+
+
+def test_many_certificates_may_send_equal_requests_under_a_plain_key():
+    mesh = with_client_certificates().up()
+    assert {holder_of(mesh, f"/CN=shop{n}", "").ask(key="order-1").label for n in range(20)} == {"200"}
+
+
+def test_a_start_from_the_same_disk_alone_does_not_prove_that_a_gateway_has_ended():
+    """A clone of the disk starts just so, while the first host may only be cut off."""
+    mesh = Mesh().up()
+    mesh.ask("/pay?delay=30", "pay", timeout=2)
+    require(until(lambda: mesh.runs("pay"), 10), "the payment did not arrive")
+    mesh.signal_all("a1", 9)
+    require(until(lambda: not mesh.pids("a1"), 10), "a1 lives on")
+    sh("rm -r /run/a1")
+    mesh.start("a1")
+    require(until(lambda: mesh.ctl("ledger show pay").text.startswith("lost"), 30), "the key is not lost")
+    code, text = mesh.ctl("ledger resolve pay not-run")
+    assert code != 0 and "--stopped a1" in text
+    mesh.must("ledger resolve pay not-run --stopped a1")
