@@ -68,7 +68,7 @@ def open_streams(mesh, count):
 
 @pytest.mark.parametrize("tls", ["", "ssl"], ids=["plain", "tls"])
 def test_a_payment_that_crosses_a_reload_of_nginx_runs_once_or_is_called_lost(tls):
-    """The close takes 0.15 s to arrive, and the payment is sent meanwhile. To the gateway, nginx is like the next test's servers."""
+    """The close takes 0.15 s to arrive, and the payment is sent meanwhile. None is lost."""
     mesh = mesh_for(tls)
     nginx = start_nginx(f"server {{ listen 8080 {tls}; return 200 $connection_requests:$remote_port; }}")
     mesh.up()
@@ -83,12 +83,8 @@ def test_a_payment_that_crosses_a_reload_of_nginx_runs_once_or_is_called_lost(tl
         require(port := until(port_of_a_reused_connection, 20, 0.25), "no connection is reused")
         nginx.send_signal(signal.SIGHUP)
         require(until(lambda: not sh(f"ss -Htn state established dport = :{port}", "app-a").strip(), 10, 0.002), "nginx kept it")
-        if (label := client.ask(key=key).label) == "200":  # the close arrived first
-            paid.append(key)
-            continue
-        assert label == "502 outcome_unknown"
-        assert until(lambda: mesh.ask(key=key).label == "409 key_outcome_lost", 10)
-        client = mesh.client()
+        assert client.ask(key=key).label == "200"
+        paid.append(key)
     assert client.ask(key="later").label == "200"
     assert until(lambda: [line[0] for line in logged()] == paid + ["later"], 5)
 
@@ -103,6 +99,7 @@ def test_a_payment_that_a_closing_server_may_have_read_is_not_sent_again(habit):
         request.answer(200, str(request.client_address[1]).encode())
         if request.path != "/last":
             return
+        request.connection.recv(1)  # the byte that goes ahead, so that the close crosses the rest
         if "half_closes" in habit:
             time.sleep(0.1)
             request.connection.shutdown(socket.SHUT_WR)

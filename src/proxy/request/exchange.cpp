@@ -285,7 +285,10 @@ Task<Next> Exchange::forward() {
     co_return co_await refuse({Refusal::gateway_busy});
   std::optional<Pool::Lease> lease;
   const Duration spent_at_home = is_guest() ? history_.passage->spent_ms() * 1ms : 0ms;
-  co_await service_->pool.take(fiber_, lease, asked_ + kTimeToConnect - spent_at_home, is_websocket);
+  const Pool::Use use{.is_websocket = is_websocket,
+                      .first_byte = std::string_view(request_.head().method).substr(0, keyed_ ? 1 : 0),
+                      .alarms = &context_.alarms};
+  co_await service_->pool.take(fiber_, lease, asked_ + kTimeToConnect - spent_at_home, use);
   if (!lease) co_return co_await ask_again(true);
   if (request_.is_abandoned()) co_return Ending::broken;
   ticket_->mark_sent(lease->application());

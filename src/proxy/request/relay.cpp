@@ -59,6 +59,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       held_(context, request.address()),
       window_(context, request.address()) {
   service.hider.add_source(lease.stream().own_end().address);
+  call_.skip(lease.sent_ahead());
   field_masker_.options.is_field = true;
   context.sockets.watch(lease.stream(), SocketMemory::Peer::application, source_of(request.address()),
                         request.route());

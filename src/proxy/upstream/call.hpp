@@ -19,6 +19,9 @@ class Call {
   Call(Context& context, const Service& service, Fiber& fiber, Stream& application, IncomingRequest& request,
        bool expects_continue = false);
 
+  /// Before anything else: so many bytes of the head have been sent already.
+  void skip(size_t bytes) { unsent_.remove_prefix(bytes); }
+
   /// Reads the answer's next head, which may be an interim one. A call without a key ends when its client
   /// cancels it. Any other request is heard out, since its application would work on.
   Task<std::optional<Trouble>> read_head();

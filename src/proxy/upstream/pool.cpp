@@ -25,6 +25,8 @@ constexpr Duration kBetweenPings = 10ms;
 /// Connections that must stay open past kMaxRest would pile up at their server, burst after burst. So beyond
 /// this many they are used again, although a request may then cross that server's close.
 constexpr size_t kMostStale = 8;
+/// From a server's last look at an idle connection until its close.
+constexpr Duration kTimeToClose = 1ms;
 
 /// Linux tries every even port before an odd one, so connect() takes 20 times as long once half are in use.
 /// From 6.8 on it takes the next free one for a socket with a range of its own. This range narrows nothing.
@@ -163,8 +165,21 @@ Pool::Link Pool::take_resting_http2(Member& member, Instant now) const {
   return {};
 }
 
-Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, bool for_websocket) {
-  const Protocol protocol = for_websocket ? Protocol::http1 : protocol_;
+Task<> Pool::send_ahead(Fiber& fiber, Member& member, Link& link, const Use& use) {
+  const Lease while_waiting(*this, member, {});
+  link.stream->reset_on_close(true);
+  if (std::string_view unsent = use.first_byte; link.stream->try_send(unsent) == Io::done) {
+    const Instant until = Clock::now() + link.round_trip * 5 / 4 + kTimeToClose;
+    const Alarm alarm(*use.alarms, fiber, until);
+    while (Clock::now() < until) co_await fiber.wait(until);
+    link.sent_ahead = use.first_byte.size();
+    if (link.stream->is_quiet()) co_return;
+  }
+  link = {};
+}
+
+Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, Use use) {
+  const Protocol protocol = use.is_websocket ? Protocol::http1 : protocol_;
   std::vector<const Member*> tried;
   while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
     const Instant now = Clock::now();
@@ -176,6 +191,9 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, b
     Link link;
     if (protocol == protocol_)
       link = protocol == Protocol::http2 ? take_resting_http2(member, now) : take_resting(member, now);
+    link.sent_ahead = 0;
+    if (link.stream && protocol == Protocol::http1 && !use.first_byte.empty())
+      co_await send_ahead(fiber, member, link, use);
     if (!link.stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
       // Those that are as likely to answer share the time.
       const auto rivals = std::ranges::count_if(members_, [&](const Member& other) {
@@ -183,10 +201,11 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, b
       });
       const Duration attempt = (deadline - now) / std::min<std::int64_t>(rivals, kMaxAttempts - tried.size());
       const Lease while_connecting(*this, member, {});
-      link.opened = now;
+      link.opened = Clock::now();
       link.stream = co_await connect_to(poller_, fiber, member.endpoint,
                                         tls_ ? member.resumption.offer(tls_->new_session()) : nullptr,
-                                        protocol, now + std::max(attempt, kShortestAttempt));
+                                        protocol, std::max(now + attempt, link.opened + kShortestAttempt));
+      if (link.stream) link.round_trip = link.stream->round_trip();
     }
     if (link.stream) {
       link.taken = now;

@@ -7,6 +7,10 @@
 // after every answer without saying so, so none is reused until one has stayed open for a while. After a
 // request with a body, BodyReuse decides too.
 //
+// A server may also close its idle connections at any moment, as nginx does at a reload. So a request can
+// send its first byte ahead, which runs nothing and ends the idleness. A close from before it arrives within
+// a round trip, and the request then takes a new connection.
+//
 // Over HTTP/2, GOAWAY settles a request that crosses a close, and no body can be mistaken for a request. So
 // neither trial is needed.
 //
@@ -21,6 +25,7 @@
 #include <vector>
 
 #include "base/address.hpp"
+#include "proxy/io/alarm.hpp"
 #include "proxy/io/stream.hpp"
 #include "proxy/tls/resumption.hpp"
 #include "proxy/upstream/failure_rate.hpp"
@@ -46,11 +51,20 @@ class Pool {
     std::unique_ptr<Stream, Lingering::Closer> stream;
     Instant opened;
     Instant taken;
-    bool is_reused = false;
+    Duration round_trip{};  // of its handshake, since later ones include delayed acknowledgements
+    size_t sent_ahead = 0;
     bool had_body = false;  // with its last request
+    bool is_reused = false;
   };
 
  public:
+  /// What a connection is taken for.
+  struct Use {
+    bool is_websocket = false;  ///< It always gets HTTP/1.1.
+    /// The request's first byte, if that is to go ahead on a reused connection. It needs `alarms`.
+    std::string_view first_byte;
+    Alarms* alarms = nullptr;
+  };
   enum class Health : std::uint8_t { well, sick, barred };
 
   /// The use of one connection for one request. Unless it is given back, the connection closes.
@@ -63,6 +77,8 @@ class Pool {
 
     Stream& stream() { return *link_.stream; }
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
+    /// How many of the request's bytes have been sent already.
+    [[nodiscard]] size_t sent_ahead() const { return link_.sent_ahead; }
     /// Call it at an answer's final head. Returns false if the connection will be closed for having had a
     /// body.
     bool on_answer(Instant now, bool had_body);
@@ -85,8 +101,11 @@ class Pool {
        size_t max_connections, const wire::Service& declared);
 
   /// Tries the least busy healthy application first, and sick ones only if none is healthy. Leaves
-  /// `lease` empty if all fail, or little is left until `deadline`. A WebSocket always gets HTTP/1.1.
-  Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, bool for_websocket = false);
+  /// `lease` empty if all fail, or little is left until `deadline`.
+  Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, Use use);
+  Task<> take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline) {
+    return take(fiber, lease, deadline, {});
+  }
 
   /// Counts a connection that another process opened, even to an application that it no longer lists.
   Lease adopt(const Endpoint& application, std::unique_ptr<Stream> stream);
@@ -142,6 +161,8 @@ class Pool {
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   static void end_trial(Member& member, Instant now);
   static Link take_resting(Member& member, Instant now);
+  /// Empties the link if its server turns out to have closed it.
+  Task<> send_ahead(Fiber& fiber, Member& member, Link& link, const Use& use);
   Link take_resting_http2(Member& member, Instant now) const;
 
   Poller& poller_;

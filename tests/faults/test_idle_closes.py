@@ -1,0 +1,54 @@
+"""Real servers close their idle connections while payments are on their way."""
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from rig.client import Pool, tally
+from rig.mesh import Mesh
+from rig.network import spread
+from rig.shell import paced, require, spawn, until
+from test_application_deploys import logged, start_nginx
+from test_unread_bodies import NODE, ONE_WORKER, SOUND_SERVERS, post_until, reuses, trial_result
+
+CLOSING_NODE = """
+const server = require('http').createServer((request, answer) => request.resume().on('end', () => {
+  require('fs').appendFileSync('ran', (request.headers['idempotency-key'] ?? '-') + '\\n');
+  answer.end('paid');
+})).listen(8080);
+process.on('SIGHUP', () => server.closeIdleConnections());
+"""
+
+
+@pytest.mark.parametrize("kind", ["nginx", "node"])
+def test_a_server_that_closes_idle_connections_under_load_strands_no_payment(kind):
+    mesh = Mesh(own_applications=True, extra=ONE_WORKER)
+    Path("server.js").write_text(CLOSING_NODE)
+    server = start_nginx("server { listen 8080; return 200 paid; }") if kind == "nginx" else spawn("node", "node server.js", "app-a")
+    spread(["app-a"], 0.2)
+    mesh.up()
+    pool = Pool()
+    with ThreadPoolExecutor() as thread:
+        # Without a body, so that reuse waits for no trial.
+        answers = thread.submit(paced, 50, 8, lambda n: pool.ask("/capture", f"pay-{n}", b""))
+        for _ in range(6):
+            time.sleep(1.2)
+            server.send_signal(signal.SIGHUP)
+    assert tally(answers.result()) == {"200": 400}
+    assert until(lambda: sorted(line[0] for line in logged()) == sorted(f"pay-{n}" for n in range(400)), 5)
+
+
+@pytest.mark.parametrize("kind", ["haproxy", "waitress", "aiohttp"])
+def test_a_server_takes_payments_whose_first_byte_comes_ahead(kind):
+    mesh = Mesh(own_applications=True, extra=ONE_WORKER)
+    command, text = SOUND_SERVERS[kind]
+    Path(command.split()[-1]).write_text(text)
+    Path("behind.js").write_text(NODE % 8081)
+    spawn("behind", "node behind.js", "app-a")
+    spawn(kind, command, "app-a")
+    mesh.up()
+    require(post_until(mesh, lambda: mesh.ask().status == 200 and trial_result(mesh) == "passed" and reuses(mesh)), "no connection is reused")
+    client = mesh.client()
+    assert tally([client.ask(key=f"pay-{n}") for n in range(50)]) == {"200": 50}
