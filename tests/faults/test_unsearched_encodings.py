@@ -11,14 +11,12 @@ import struct
 import textwrap
 import zipfile
 
-import pytest
 from test_hiding_gaps import zipped
 from test_open_connections import WEBSOCKET
 
 from rig.client import request_bytes
 from rig.http2 import GRPC_SERVER, channel, http2_mesh, outcome
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require
 
 
@@ -35,28 +33,23 @@ def serve(mesh, body, kind, headers=()):
     return answer
 
 
-@pytest.mark.open_bug("decoded base64 is searched only as plain text")
 def test_an_address_does_not_pass_in_base64_within_base64():
     """As in a signed cookie of Rails."""
     mesh, address = start()
     message = base64.b64encode(b'{"return_to": "http://%s:8080/checkout"}' % address).decode()
     cookie = base64.b64encode(json.dumps({"_rails": {"message": message, "exp": None, "pur": "cookie.state"}}).encode()).decode()
     answer = serve(mesh, b"{}", "application/json", {"Set-Cookie": f"state={cookie}--{'5f' * 20}"})
-    with excused_if(answer.body == b"{}"):
-        assert cookie not in answer.headers.get("Set-Cookie", "")
+    assert cookie not in answer.headers.get("Set-Cookie", "")
 
 
-@pytest.mark.open_bug("decoded base64 is searched only as plain text")
 def test_an_address_does_not_pass_in_utf16_within_base64():
     mesh, address = start()
     export = base64.b64encode(f"time,error\r\n12:00,no reply from {address.decode()}\r\n".encode("utf-16"))
     body = b'{"csv": "%s"}' % export
     answer = serve(mesh, body, "application/json")
-    with excused_if(answer.body == body):
-        assert export not in answer.body
+    assert export not in answer.body
 
 
-@pytest.mark.open_bug("the reader of base64 knows neither entities nor indentation")
 def test_an_address_does_not_pass_in_base64_as_xml_and_html_write_it():
     mesh, address = start()
     texts = [b"x" * (60 + place) + b" " + address + b" " + b"y" * 80 for place in range(57)]  # each place in a line
@@ -68,8 +61,7 @@ def test_an_address_does_not_pass_in_base64_as_xml_and_html_write_it():
         return answer.status == 200 and base64.b64decode(html.unescape(answer.body.decode()[6:-7])) == content
     for contents, line_end, plus in ((texts, "&#13;\n", "+"), (texts, "\n    ", "+"), (archives, "&#13;\n", "+"), (archives, "", "&#43;")):
         leaks = sum(passes(content, line_end, plus) for content in contents)
-        with excused_if(leaks < len(address)):  # a text only where a line's end divides the address
-            assert leaks == 0
+        assert leaks == 0
 
 
 def varint(number):
@@ -90,7 +82,6 @@ def records_that_end_with(address, byte):
             for kind, record in RECORDS.items() for times in (1, 3)]
 
 
-@pytest.mark.open_bug("the lengths of strings in binary formats are guessed")
 def test_an_address_is_hidden_beside_a_byte_that_reads_as_a_digit():
     mesh, address = start()
     text = (address + b" refused the connection" * 3)[:ord("2")]
@@ -99,20 +90,16 @@ def test_an_address_is_hidden_beside_a_byte_that_reads_as_a_digit():
         ("application/vnd.apache.thrift.compact", RECORDS["application/vnd.apache.thrift.compact"](text, b"\x14")),
         ("image/gif", b"GIF89a\1\0\1\0\0\0\0\x21\xfe" + bytes([len(text)]) + text + b"\0\x3b")]
     leaks = sum(address in serve(mesh, body, kind).body for kind, body in bodies)
-    with excused_if(leaks <= 10):
-        assert leaks == 0
+    assert leaks == 0
 
 
-@pytest.mark.open_bug("the lengths of strings in binary formats are guessed")
 def test_a_record_that_names_another_host_keeps_a_next_field_that_reads_as_a_digit():
     mesh, address = start()
     answers = {body: serve(mesh, body, kind) for kind, body in records_that_end_with(address[:-1], address[-1:])}
     changed = [(body, answer.body) for body, answer in answers.items() if answer.status == 200 and answer.body != body]
-    with excused_if(all(len(got) == len(body) and got.startswith(body.partition(address)[0]) for body, got in changed)):
-        assert len(changed) == 0
+    assert len(changed) == 0
 
 
-@pytest.mark.open_bug("the code of a close frame is searched as a part of its text")
 def test_an_address_is_masked_in_the_reason_for_closing_a_websocket():
     """The second byte of 4408 is an ASCII digit."""
     mesh, address = start()
@@ -127,11 +114,9 @@ def test_an_address_is_masked_in_the_reason_for_closing_a_websocket():
     sock.sendall(request_bytes("/live", body=b"", method="GET", headers=WEBSOCKET))
     while b"timed out" not in got:
         got += require(sock.recv(4096), "the close frame did not come")
-    with excused_if(got.endswith(payload)):
-        assert address not in got
+    assert address not in got
 
 
-@pytest.mark.open_bug("the escapes in a PDF's literal strings are not undone")
 def test_an_address_does_not_pass_in_a_pdfs_unicode_string():
     def in_utf16(text):
         return b"".join(b"\\000%c" % letter for letter in text)
@@ -139,11 +124,9 @@ def test_an_address_does_not_pass_in_a_pdfs_unicode_string():
     title = b"\\376\\377" + in_utf16(b"Invoice from http://%s:8080/invoices/7" % address)
     body = b"%PDF-1.4\n1 0 obj\n<< /Title (" + title + b") >>\nendobj\n%%EOF\n"
     answer = serve(mesh, body, "application/pdf")
-    with excused_if(answer.body == body):
-        assert in_utf16(address) not in answer.body
+    assert in_utf16(address) not in answer.body
 
 
-@pytest.mark.open_bug('both bytes of a ZIP\'s "version needed" are read as the version')
 def test_a_zip_of_p7zip_that_cannot_be_searched_is_withheld():
     """p7zip names Unix in the upper byte. One file is marked as Deflate64, which reads a short deflated text alike, and one as encrypted."""
     mesh, address = start()
@@ -152,11 +135,9 @@ def test_a_zip_of_p7zip_that_cannot_be_searched_is_withheld():
         for system in (0, 3):
             body = file[:4] + struct.pack("<BBHH", version, system, flags, method) + file[10:]
             answer = serve(mesh, body, "application/zip")
-            with excused_if(system == 3 and answer.body == body):
-                assert answer.status == 502
+            assert answer.status == 502
 
 
-@pytest.mark.open_bug("the decoder of a cut archive swallows the headers behind it")
 def test_an_address_does_not_pass_in_a_zip_behind_an_attachment_that_was_cut_short():
     mesh, address = start()
     file = io.BytesIO()
@@ -165,11 +146,9 @@ def test_an_address_does_not_pass_in_a_zip_behind_an_attachment_that_was_cut_sho
         archive.writestr(zipfile.ZipInfo("audit.txt"), b"uploaded through %s\n" % address * 20, zipfile.ZIP_DEFLATED)
     mesh.handle_with(lambda request: request.answer(200, file.getvalue(), {"Content-Type": "application/zip"}))
     answer = mesh.ask("/file", method="GET", timeout=30)
-    with excused_if(answer.body == file.getvalue()):
-        assert answer.status != 200
+    assert answer.status != 200
 
 
-@pytest.mark.open_bug("archives are searched with the prefixes of gRPC messages still in them")
 def test_an_archive_that_is_streamed_in_grpc_messages_shows_no_address():
     address, chance = http2_mesh(GRPC_SERVER).address["app-a"], random.Random(0)
     report = "".join(f"{n},{chance.getrandbits(64):x},EUR,settled\n" for n in range(10_000)) + f"made by {address}\n"
@@ -177,5 +156,4 @@ def test_an_archive_that_is_streamed_in_grpc_messages_shows_no_address():
     for file in (bz2.compress(report.encode()), lzma.compress(report.encode())):
         messages = [file[at:at + 65536] for at in range(0, len(file), 65536)]
         got = outcome(lambda: b"".join(echo(iter(messages), timeout=30)))
-        with excused_if(got == file):
-            assert isinstance(got, str), "the file arrived"
+        assert isinstance(got, str), "the file arrived"

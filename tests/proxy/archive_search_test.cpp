@@ -1,9 +1,11 @@
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <bzlib.h>
 #include <gtest/gtest.h>
 #include <lzma.h>
 
+#include <map>
 #include <random>
 
 #include "proxy/hiding/body_masker.hpp"
@@ -189,6 +191,133 @@ TEST_F(Archives, AreSearchedInEveryMessageOfACompressedStream) {
     for (const std::string& file : {coded("gzip", text), stored_zip_entry(text)}) {
       EXPECT_EQ(relayed(clean + frame(0, file), part_bytes, fields).step, Step::failed);
       EXPECT_EQ(relayed(clean + frame(1, coded("gzip", file)), part_bytes, fields).step, Step::failed);
+    }
+  }
+}
+
+std::string varint(size_t value) {
+  std::string bytes;
+  for (; value >= 0x80; value >>= 7) bytes += static_cast<char>(value | 0x80);
+  return bytes + static_cast<char>(value);
+}
+
+std::string big_endian(size_t value, int size) {
+  std::string bytes;
+  append_little_endian(bytes, value, size);
+  return {bytes.rbegin(), bytes.rend()};
+}
+
+TEST_F(Archives, AreFollowedThroughTheMessagesOfAStream) {
+  for (std::uint64_t seed = 0; seed < 144 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const bool is_planted = seed % 2 == 1;
+    std::string text;
+    while (text.size() < 40'000) text += std::to_string(random()) + ",paid\n";
+    const std::string file = packed(seed / 2 % 6, text + (is_planted ? "by 10.0.0.40\n" : ""));
+    const size_t piece_bytes = 100 + random() % 8000;
+    const bool is_compressed = seed / 36 % 2 == 1;
+    std::string body;
+    for (size_t at = 0; at < file.size(); at += piece_bytes) {
+      std::string message = file.substr(at, piece_bytes);
+      for (size_t depth = seed / 12 % 3; depth > 0; --depth)
+        message = absl::StrCat("\n\x06report\x12", varint(message.size()), message, "\x18", varint(at));
+      if (is_compressed) message = coded("gzip", message);
+      body += static_cast<char>(is_compressed) + big_endian(message.size(), 4) + message;
+    }
+    const Outcome outcome = relayed(body, size_t{1} << random() % 17,
+                                    {{"Content-Type", "application/grpc"}, {"grpc-encoding", "gzip"}});
+    EXPECT_EQ(outcome.step, is_planted ? Step::failed : Step::done);
+    EXPECT_EQ(outcome.output == body, !is_planted);
+  }
+}
+
+TEST_F(Archives, AreFoundBehindOneThatWasCutShort) {
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const bool is_planted = seed % 2 == 1;
+    std::string text;
+    while (text.size() < 20'000) text += seed % 8 < 2 ? big_endian(random(), 8) : std::to_string(random());
+    const std::string first = packed(random() % 6, text);
+    const std::string cut =
+        seed % 50 < 2 ? zip_entry("").substr(0, 35) : first.substr(0, 200 + random() % (first.size() - 300));
+    const std::string body =
+        "files: " + cut + packed(random() % 6, std::string(300, 'x') + (is_planted ? " 10.0.0.40\n" : "\n"));
+    const Outcome outcome = relayed(body, size_t{1} << random() % 17);
+    EXPECT_EQ(outcome.step, is_planted ? Step::failed : Step::done);
+    EXPECT_EQ(outcome.output == body, !is_planted);
+  }
+}
+
+TEST_F(Archives, AndTextsAreSearchedUnderLayersOfBase64AndUtf16) {
+  const auto in_utf16 = [](const std::string& text, bool is_big_endian) {
+    std::string wide;
+    for (const char c : text) wide += is_big_endian ? std::string{0, c} : std::string{c, 0};
+    return wide;
+  };
+  for (std::uint64_t seed = 0; seed < 4000; ++seed) {
+    std::mt19937_64 random(seed);
+    const bool is_planted = seed % 2 == 1;
+    const bool is_archive = seed % 8 < 2;
+    std::string body = std::string(random() % 90, '?') + (is_planted ? " 10.0.0.40" : " 10.0.0.400") +
+                       std::string(random() % 90, '>');
+    if (is_archive) body = random() % 4 == 0 ? coded("deflate", body) : packed(random() % 7, body);
+    for (size_t layers = 1 + random() % 3; layers > 0; --layers) {
+      if (!is_archive && random() % 4 == 0) body = in_utf16(body, random() % 2 == 0);
+      const std::string word = absl::Base64Escape(std::exchange(body, is_archive ? "" : "{\"m\":\""));
+      const char* line_end =
+          std::array{"", "&#13;\n", "&#xD;&#xA;", "\n    ", "\r\n\t", "\\\\n", "%250A"}.at(random() % 7);
+      const char* plus =
+          std::array{"+", "&#43;", "&#x2B;", "&amp;#43;", "\\\\u002b", "%252B"}.at(random() % 6);
+      for (size_t at = 0; at < word.size(); at += 76)
+        body += absl::StrReplaceAll(word.substr(at, 76), {{"+", plus}}) + line_end;
+      body += '"';
+    }
+    if (is_archive) body.insert(0, std::array{"", "a\\n", "a%3D"}.at(random() % 3));
+    if (!is_archive && random() % 8 == 0) body = in_utf16(body, random() % 2 == 0);
+    const Outcome outcome = relayed(body, size_t{1} << random() % 12, {{"Content-Type", "text/xml"}});
+    EXPECT_EQ(outcome.step, is_planted ? Step::failed : Step::done)
+        << "seed " << seed << ": " << absl::CEscape(body);
+    EXPECT_EQ(outcome.output == body, !is_planted) << seed;
+  }
+}
+
+TEST_F(Archives, APdfsEscapesAreUndoneAndItsPlainStringsStillMasked) {
+  const std::vector<Field> fields = {{"Content-Type", "application/pdf"}};
+  for (const size_t part_bytes : {1, 7, 1000}) {
+    for (const std::string start : {R"(%PDF-1.4 <41> (\376\377\0001\0000\000.\0000\0.\0000\00.\0004\000)",
+                                    R"(%PDF-1.4 (a (b) \) \061\060.0.0.4)", "%PDF-1.4 (at 10.0.\\\r\n0.4"}) {
+      EXPECT_EQ(relayed(start + "0)", part_bytes, fields).step, Step::failed) << start;
+      EXPECT_EQ(relayed(start + "1)", part_bytes, fields).output, start + "1)");
+    }
+    EXPECT_EQ(relayed(R"(%PDF-1.4 (caf\351 \(10.0.0.40\)) )", part_bytes, fields).output,
+              R"(%PDF-1.4 (caf\351 \(000.0.0.0\)) )");
+  }
+}
+
+TEST_F(Archives, AStringOfAnyLengthIsToldFromANextFieldThatReadsAsADigit) {
+  const auto records = [](const std::string& text) {
+    const size_t size = text.size();
+    const auto marked = [&](int marker) {
+      return static_cast<char>(marker + (size < 256 ? 0 : 1)) + big_endian(size, size < 256 ? 1 : 2) + text +
+             "0";
+    };
+    return std::map<std::string, std::string>{
+        {"application/msgpack", "\x92" + marked(0xd9)},
+        {"application/cbor", "\x82" + marked(0x78)},
+        {"avro/binary", "\x02" + varint(2 * size) + text + "0"},
+        {"application/vnd.apache.thrift.compact", "\x15\x02\x18" + varint(size) + text + "0\x02"}};
+  };
+  for (std::string text = "{no r\xc3\xa9ponse} from "; text.size() < 20'000 && !HasFailure();
+       text.insert(1, 1 + text.size() / 300 * 50, 'a')) {
+    for (const size_t part_bytes : {50, 100'000}) {
+      for (const auto& [type, body] : records(text + "10.0.0.40"))
+        EXPECT_EQ(relayed(body, part_bytes, {{"Content-Type", type}}).output,
+                  records(text + "000.0.0.0")[type])
+            << part_bytes;
+      for (const auto& [type, body] : records(text + "10.0.0.4"))
+        EXPECT_EQ(relayed(body, part_bytes, {{"Content-Type", type}}).output, body) << part_bytes;
     }
   }
 }

@@ -1,4 +1,5 @@
 #include <absl/strings/escaping.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -31,6 +32,30 @@ class ChanceMagics : public testing::Test {
     return word;
   }
 
+  std::string token(size_t kind) {
+    const auto hex = [&](size_t length) { return draw(alphabets[1], length); };
+    const auto bytes = [&](size_t length) { return absl::HexStringToBytes(hex(2 * length)); };
+    const auto claims = [&] {
+      return fmt::format(R"({{"sub":"{}","iat":{}}})", draw(base62, 24), random() >> 33);
+    };
+    switch (kind) {
+      case 0:
+        return fmt::format("{}-{}-4{}-{}-{}", hex(8), hex(4), hex(3), hex(4), hex(12));
+      case 1:
+        return "pi_" + draw(base62, 24) + "_secret_" + draw(base62, 25);
+      case 2:  // a JWT
+        return "eyJhbGciOiJIUzI1NiJ9." + absl::WebSafeBase64Escape(claims()) + "." +
+               absl::WebSafeBase64Escape(bytes(32));
+      case 3:  // a cookie of Rails
+        return absl::Base64Escape(R"({"_rails":{"message":")" + absl::Base64Escape(claims()) + "\"}}") +
+               "--" + hex(40);
+      case 4:
+        return absl::Base64Escape(absl::Base64Escape(bytes(16 + random() % 50)));
+      default:
+        return draw(alphabets.at(kind % 5), 16 + random() % 50);
+    }
+  }
+
   std::mt19937_64 random{1};
   const std::string base62{base64::kAlphanumerics};
   const std::array<std::string, 5> alphabets = {"0123456789ABCDEFGHJKMNPQRSTVWXYZ", "0123456789abcdef",
@@ -46,6 +71,25 @@ TEST_F(ChanceMagics, RandomIdsPass) {
     std::string body;
     for (int id = 0; id < 100; ++id) body += '"' + draw(alphabets.at(id % 5), 16 + random() % 50) + "\",";
     ASSERT_TRUE(passes(body)) << body;
+  }
+}
+
+// Each --gtest_random_seed=N tries another 100,000.
+TEST_F(ChanceMagics, TokensOfTheUsualKindsPass) {
+  random.seed(GTEST_FLAG_GET(random_seed));
+  hider = Hider({.known = {*IpAddress::parse("10.0.0.40"), *IpAddress::parse("fd00::17")}});
+  for (int page = 0; page < 1000; ++page) {
+    const bool is_grpc = page % 4 == 0;
+    head.set("Content-Type", is_grpc ? "application/grpc" : "application/json");
+    std::string body;
+    for (size_t id = 0; id < 100; ++id) {
+      const std::string word = token((id + page) % 10);
+      const auto size = static_cast<char>(word.size());
+      const std::string field =
+          word.size() < 128 ? std::string{'\n', size} + word : std::string{'\n', size, 1} + word;
+      body += is_grpc ? std::string{0, 0, 0, 0, static_cast<char>(field.size())} + field : '"' + word + "\",";
+    }
+    ASSERT_TRUE(passes(body, page % 3 == 0 ? 1 + random() % 2000 : SIZE_MAX)) << absl::CEscape(body);
   }
 }
 

@@ -1,9 +1,11 @@
-# An archive that was streamed in gRPC messages carried an address out
+# An archive passed in a stream of gRPC messages
 
-**Found by** a model tester. A report that named its server's address was sent in messages of 64 KiB. All 10 bzip2 and xz files arrived whole. Sent as one message, each was withheld.
+**Found by** a model tester.
 
-**Cause.** The search for archives reads the stream with each message's prefix still in it. The decoder breaks there, and a broken entry is taken for chance.
+**How it showed.** Files of bzip2 and xz in messages of 64 KiB arrived with an address.
 
-**Fix.** It is not fixed yet.
+**Cause.** The decoder broke on the next message's framing, and a broken entry is taken for chance.
 
-**Test.** `test_an_archive_that_is_streamed_in_grpc_messages_shows_no_address` in `tests/faults/test_unsearched_encodings.py` is expected to fail.
+**Fix.** `StreamedFile` joins the field that carries the file, and searches that too. Withholding every broken archive would have lost clean downloads, and stripping only the five bytes would have left the tags. Such archives are now decoded twice, and their messages wait until they are whole. Every message costs a copy of up to about 16 KiB and a second look for magics.
+
+**Tests.** In `tests/faults/test_unsearched_encodings.py`, `streamed_in_grpc_messages`; and `Archives.AreFollowedThroughTheMessagesOfAStream`.

@@ -1,9 +1,11 @@
-# A ZIP of p7zip that was encrypted or used Deflate64 passed unsearched
+# An encrypted ZIP of p7zip passed
 
-**Found by** a model tester. Both files arrived whole. With one byte of their header cleared, both were withheld.
+**Found by** a model tester.
 
-**Cause.** p7zip names Unix in the upper byte of "version needed". `read_zip_entry` reads both bytes as the version, and takes the entry for chance.
+**How it showed.** It arrived unsearched, as did one with Deflate64.
 
-**Fix.** It is not fixed yet.
+**Cause.** Both bytes of "version needed" were read as the version.
 
-**Test.** `test_a_zip_of_p7zip_that_cannot_be_searched_is_withheld` in `tests/faults/test_unsearched_encodings.py` is expected to fail. It writes that header itself.
+**Fix.** Only the lower byte is read.
+
+**Tests.** In `tests/faults/test_unsearched_encodings.py`, `zip_of_p7zip`.

@@ -8,9 +8,7 @@ namespace {
 using namespace base64;
 
 bool is_cut_escape(std::string_view rest) {
-  constexpr std::string_view kJson = "\\u00";
-  if (rest.starts_with('%')) return rest.size() < 3;
-  return rest.size() < kJson.size() + 2 && kJson.starts_with(rest.substr(0, kJson.size()));
+  return rest.empty() || first_character(rest).is_cut;
 }
 
 class Base64Decoder final : public Decoder {
@@ -24,10 +22,10 @@ class Base64Decoder final : public Decoder {
     if (has_ended_) return Step::broken;
     if (is_cut_escape(input)) return Step::needs_input;
     for (const size_t most = text.size() + kSlowStepBytes; text.size() < most && !is_cut_escape(input);) {
-      std::string_view rest = input;
-      has_ended_ = !take(take_character(rest), text);
+      const Character next = first_character(input);
+      has_ended_ = !take(next.value, text);
       if (has_ended_) break;
-      input = rest;
+      input.remove_prefix(next.size);
     }
     return Step::went_on;
   }

@@ -1,11 +1,10 @@
-// The letters of base64 in either alphabet, with the escapes of URLs and JSON.
+// The letters of base64 in either alphabet, with the escapes of URLs, JSON and XML, also applied twice.
 #pragma once
 
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <cstdint>
 #include <string_view>
 
@@ -30,26 +29,20 @@ inline std::uint8_t value_of(char c) {
   return kValues[static_cast<std::uint8_t>(c)];
 }
 
-/// Takes one character, or its escape. An escape that the text's end has cut reads as a line's end.
-inline char take_character(std::string_view& text) {
-  const size_t lead = text[0] == '%' ? 1 : text.starts_with("\\u00") ? 4 : 0;
-  char c = text[0];
-  size_t size = 1;
-  if (const std::string_view code = text.substr(lead, 2);
-      lead > 0 && std::ranges::all_of(code, absl::ascii_isxdigit)) {
-    std::uint8_t byte = '\n';
-    if (code.size() == 2) std::from_chars(code.begin(), code.end(), byte, 16);
-    c = static_cast<char>(byte);
-    size = lead + code.size();
-  } else if (text == "\\" || text.starts_with("\\n") || text.starts_with("\\r")) {
-    c = '\n';
-    size = std::min<size_t>(text.size(), 2);
-  } else if (text.starts_with("\\/")) {
-    c = '/';
-    size = 2;
-  }
-  text.remove_prefix(size);
-  return c;
+/// The longest escape, as in &amp;#x002B;.
+constexpr size_t kLongestEscape = 12;
+
+struct Character {
+  char value = 0;
+  size_t size = 1;      ///< As it is written.
+  bool is_cut = false;  ///< The text ends within what may be an escape.
+};
+
+Character first_escaped(std::string_view text);
+
+/// The text must not be empty.
+inline Character first_character(std::string_view text) {
+  return text[0] == '%' || text[0] == '&' || text[0] == '\\' ? first_escaped(text) : Character{text[0]};
 }
 
 }  // namespace seawall::proxy::base64

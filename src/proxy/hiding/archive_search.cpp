@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "proxy/coding/base64_letters.hpp"
+
 namespace seawall::proxy {
 namespace {
 
@@ -77,6 +79,7 @@ bool ArchiveSearch::find_entry() {
         read_header(magic.bytes, unread.substr(magic.offset), place == body_start_);
     if (header && (header->is_unsearchable || (header->decoder && depth_ == 0))) return false;
     is_busy_ = header.has_value();
+    has_rare_magic_ |= find_rare_magic(magic.bytes) == 0;
     if (magic.bytes == kPdf && !pdf_) pdf_ = std::make_unique<PdfStrings>(*hider_, *viewer_);
     read_ += magic.offset + (header ? header->length : 0);
     has_checksum_ |= header && header->has_checksum;
@@ -94,14 +97,16 @@ void ArchiveSearch::begin_entry(ArchiveHeader header) {
             .least_bytes = header.least_bytes,
             .start = dropped_ + read_,
             .clean_text = decoded_};
+  entry_->watched = entry_->behind_magic = entry_->start + (header.length == 0 ? 1 : 0);
   entry_->masker.options = {.keeps_length = true, .has_checksum = true};
   if (!inner_) inner_ = std::make_unique<ArchiveSearch>(*hider_, *viewer_, depth_ - 1);
+  inner_->has_rare_magic_ = false;
   if (pdf_) inner_->pdf_ = std::make_unique<PdfStrings>(*hider_, *viewer_);
   if (entry_->is_base64 && !is_at_start_of_word()) inner_->body_start_ = UINT64_MAX;
 }
 
 bool ArchiveSearch::is_at_start_of_word() const {
-  const size_t near = std::min(read_, kLongestEscape);
+  const size_t near = std::min(read_, base64::kLongestEscape);
   return dropped_ + read_ == body_start_ || ends_word(last_dropped_ + input_.substr(read_ - near, near));
 }
 
@@ -123,8 +128,9 @@ bool ArchiveSearch::search_entry(bool is_last) {
     is_busy_ = is_last || step != Decoder::Step::needs_input;
     entry.has_ended = step == Decoder::Step::went_on ? entry.decoder->is_complete() : is_busy_;
     if (step == Decoder::Step::broken && entry.must_decode) return false;
+    if (!entry.is_base64) watch_for_magics();
     if (step == Decoder::Step::broken || is_cut) {
-      read_ = fallback();
+      fall_back();
     } else if (entry.decoder->seam(false)) {
       entry.waiting.push_back({read_, decoded_});
     }
@@ -136,26 +142,55 @@ bool ArchiveSearch::search_entry(bool is_last) {
   if (!is_searched_later) entry.masker.mask(text, is_done);
   if (entry.masker.has_changed()) return false;
   entry.clean_text += text.size();
+  const size_t trusted = entry.swallowed.empty() ? input_.size() : entry.swallowed.front() - dropped_;
   for (; !entry.waiting.empty() && entry.waiting.front().text <= entry.clean_text; entry.waiting.pop_front())
-    clean_ = std::max(clean_, entry.waiting.front().input);
+    clean_ = std::max(clean_, std::min(trusted, entry.waiting.front().input));
   is_busy_ |= inner_->is_busy();
-  if (is_done) entry_.reset();
+  if (!is_done) return true;
+  // Bare deflate has no checksum, so it may end within another file. But packing can leave its text's magics
+  // as they are.
+  if (!entry.swallowed.empty() && !inner_->has_rare_magic_) fall_back();
+  entry_.reset();
   return true;
 }
 
-// What was taken for an entry by chance soon breaks, and may have swallowed a true magic.
+void ArchiveSearch::watch_for_magics() {
+  // No decoder goes on for longer in bytes that are not its own. A block of bzip2 comes closest.
+  constexpr size_t kMaxStrayBytes = size_t{1} << 20;
+  Entry& entry = *entry_;
+  const std::string_view taken = std::string_view(input_).substr(0, read_ + kLongestMagic - 1);
+  while (entry.watched < dropped_ + read_) {
+    const size_t at = find_rare_magic(taken.substr(entry.watched - dropped_));
+    if (at == std::string_view::npos || entry.watched + at >= dropped_ + read_) break;
+    entry.swallowed.push_back(entry.watched + at);
+    entry.watched += at + 1;
+  }
+  entry.watched = std::max(entry.watched, dropped_ + read_ - std::min(read_, kLongestMagic - 1));
+  while (!entry.swallowed.empty() && entry.swallowed.front() + kMaxStrayBytes < dropped_ + read_)
+    entry.swallowed.pop_front();
+}
+
+void ArchiveSearch::fall_back() {
+  const size_t place = fallback();
+  read_again_ += read_ - std::min(read_, place);
+  read_ = place;
+}
+
+// What was taken for an entry by chance soon breaks, and may have swallowed a magic of any kind.
 size_t ArchiveSearch::fallback() const {
   constexpr size_t kTrialBytes = 512;
-  if (!entry_ || dropped_ + read_ > entry_->start + kTrialBytes) return read_;
-  return std::min<size_t>(entry_->start + 1 - dropped_, input_.size());
+  if (!entry_) return read_;
+  std::uint64_t place = entry_->swallowed.empty() ? entry_->watched : entry_->swallowed.front();
+  if (dropped_ + read_ <= entry_->start + kTrialBytes) place = entry_->behind_magic;
+  return std::min<size_t>(std::max(place, dropped_) - dropped_, input_.size());
 }
 
 void ArchiveSearch::drop_used_input() {
   const size_t used = std::min({passed_, read_, fallback()});
   if (is_busy_ && used < input_.size() / 2) return;
-  const size_t kept = std::min(used, kLongestEscape);
+  const size_t kept = std::min(used, base64::kLongestEscape);
   last_dropped_.append(input_, used - kept, kept);
-  last_dropped_.erase(0, last_dropped_.size() - std::min(last_dropped_.size(), kLongestEscape));
+  last_dropped_.erase(0, last_dropped_.size() - std::min(last_dropped_.size(), base64::kLongestEscape));
   input_.erase(0, used);
   dropped_ += used;
   if (input_.capacity() > 4 * input_.size()) input_.shrink_to_fit();
@@ -169,7 +204,7 @@ size_t ArchiveSearch::decoder_bytes() const {
 }
 
 std::uint64_t ArchiveSearch::decoded_bytes() const {
-  return decoded_ + (inner_ ? inner_->decoded_bytes() : 0);
+  return decoded_ + read_again_ + (inner_ ? inner_->decoded_bytes() : 0);
 }
 
 }  // namespace seawall::proxy

@@ -29,6 +29,8 @@ class ArchiveSearch {
   [[nodiscard]] bool is_too_costly(std::uint64_t sent_bytes) const;
   /// Whether a step without further input would get on.
   [[nodiscard]] bool is_busy() const { return is_busy_; }
+  /// Whether the bytes so far end within an archive, or its header.
+  [[nodiscard]] bool is_within_archive() const { return entry_ || input_.size() - read_ >= kLongestMagic; }
   /// Whether a file has begun whose plain bytes allow no edit either, such as a PNG or a signed PDF.
   [[nodiscard]] bool has_checksum() const { return has_checksum_; }
   [[nodiscard]] size_t held_bytes() const {
@@ -53,14 +55,20 @@ class ArchiveSearch {
     std::uint64_t start = 0;       // counted like dropped_
     std::uint64_t clean_text = 0;  // counted like decoded_
     std::deque<Place> waiting;
+    std::uint64_t behind_magic = 0;  // counted like dropped_, as are the next two
+    std::uint64_t watched = 0;
+    /// Magics that the decoder has lately taken. If its stream was cut short, they begin other files.
+    std::deque<std::uint64_t> swallowed;
   };
 
   bool find_entry();
   void begin_entry(ArchiveHeader header);
   [[nodiscard]] bool is_at_start_of_word() const;
   bool search_entry(bool is_last);
+  void watch_for_magics();
   /// Where the search for magics would go on if the entry broke now.
   [[nodiscard]] size_t fallback() const;
+  void fall_back();
   void drop_used_input();
 
   const Hider* hider_;
@@ -71,7 +79,9 @@ class ArchiveSearch {
   std::unique_ptr<PdfStrings> pdf_;  // within a PDF, or one of its streams
   bool has_checksum_ = false;
   bool is_busy_ = false;
+  bool has_rare_magic_ = false;
   std::uint64_t decoded_ = 0;
+  std::uint64_t read_again_ = 0;
 
   std::list<std::pair<std::uint64_t, std::uint64_t>> left_out_;  // from and to, counted like dropped_
   std::uint64_t dropped_ = 0;                                    // the bytes before input_

@@ -2,6 +2,7 @@
 
 #define XXH_INLINE_ALL
 #include <absl/base/internal/endian.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <lzma.h>
 #include <xxhash.h>
@@ -40,6 +41,37 @@ constexpr auto kInBase64 = std::to_array<std::string_view>(
 /// zlib at each level. The third letter is that one, or one of the next three.
 constexpr auto kZlibInBase64 = std::to_array<std::string_view>({"eAE", "eF4", "eJw", "eNo"});
 
+/// The first letters of a magic under further layers of base64.
+struct Nested {
+  std::array<char, kLongestMagic> letters{};
+  size_t size = 0;
+
+  constexpr Nested() = default;
+  constexpr explicit Nested(std::string_view inner) : size(std::min(kLongestMagic, inner.size() * 8 / 6)) {
+    std::uint64_t bits = 0;
+    for (const char byte : inner) bits = bits << 8 | static_cast<std::uint8_t>(byte);
+    for (size_t i = 0; i < size; ++i)
+      letters[i] = base64::kAlphanumerics[bits >> (8 * inner.size() - 6 * (i + 1)) & 63];
+  }
+  [[nodiscard]] constexpr std::string_view text() const { return {letters.data(), size}; }
+};
+
+/// Layer upon layer, all come to begin alike.
+constexpr auto kNested = [] {
+  constexpr size_t kLayers = 8;
+  std::array<Nested, kLayers*(kInBase64.size() + 4 * kZlibInBase64.size())> all;
+  size_t count = 0;
+  const auto add = [&](std::string_view magic) {
+    for (size_t layer = 0; layer < kLayers; ++layer) magic = (all[count++] = Nested(magic)).text();
+  };
+  for (const std::string_view magic : kInBase64) add(magic == kXzInBase64 ? "/Td6WF" : magic);
+  for (const std::string_view magic : kZlibInBase64) {
+    for (std::array word = {magic[0], magic[1], magic[2]}; word[2] < magic[2] + 4; ++word[2])
+      add({word.data(), word.size()});
+  }
+  return all;
+}();
+
 constexpr size_t first_pair(std::string_view bytes) {
   return static_cast<std::uint8_t>(bytes[0]) | size_t{static_cast<std::uint8_t>(bytes[1])} << 8;
 }
@@ -62,9 +94,22 @@ constexpr auto kKinds = [] {
   add(kWithinPdf, Kind::within_pdf);
   add(kWithoutDecoder, Kind::without_decoder);
   add(kInBase64, Kind::in_base64);
+  for (const Nested& magic : kNested) kinds[first_pair(magic.text())] = Kind::in_base64;
   add(kZlibInBase64, Kind::zlib_in_base64);
   return kinds;
 }();
+
+std::string_view nested_magic(std::string_view bytes) {
+  static const auto kAll = [] {
+    absl::flat_hash_set<std::string_view> all;
+    for (const Nested& magic : kNested) all.insert(magic.text());
+    return all;
+  }();
+  for (size_t size = base64::kGroup; size <= kLongestMagic; ++size) {
+    if (const auto found = kAll.find(bytes.substr(0, size)); found != kAll.end()) return *found;
+  }
+  return {};
+}
 
 /// The magic at that place, or nothing.
 std::string_view magic_at(std::string_view bytes, size_t at) {
@@ -76,7 +121,7 @@ std::string_view magic_at(std::string_view bytes, size_t at) {
   };
   const auto begins_word = [&](std::string_view magic) {
     return rest.size() > 2 && first_pair(rest) == first_pair(magic) && rest[2] >= magic[2] &&
-           rest[2] < magic[2] + 4 && (at == 0 || !absl::ascii_isalnum(bytes[at - 1]));
+           rest[2] < magic[2] + 4 && ends_word(bytes.substr(0, at));
   };
   switch (kKinds[first_pair(rest)]) {
     case Kind::within_pdf:
@@ -84,7 +129,7 @@ std::string_view magic_at(std::string_view bytes, size_t at) {
     case Kind::without_decoder:
       return one_of(kWithoutDecoder);
     case Kind::in_base64:
-      return one_of(kInBase64);
+      return one_of(kInBase64).empty() ? nested_magic(rest) : one_of(kInBase64);
     case Kind::zlib:
       return rest.substr(0, 2);
     case Kind::zlib_in_base64:
@@ -129,7 +174,7 @@ std::optional<ArchiveHeader> read_zip_entry(std::string_view bytes) {
   const size_t method = number(8);
   const bool is_encrypted = (number(6) & 1) != 0;
   // Programs hold its magic as a constant, but not with a version, a method and a name behind it.
-  const bool is_sure = number(4) < 100 && method < 100 && number(26) > 0 && number(26) < 4096;
+  const bool is_sure = at[4] < 100 && method < 100 && number(26) > 0 && number(26) < 4096;
   if (is_encrypted || (method != kDeflate && method != kLzma)) {
     const bool is_readable =
         !is_encrypted && (method == kStored || std::ranges::count(kWithOwnMagic, method) > 0);
@@ -180,10 +225,10 @@ std::optional<ArchiveHeader> read_start_of_lz4(std::string_view bytes) {
 }  // namespace
 
 bool ends_word(std::string_view text) {
-  text.remove_prefix(text.size() - std::min(text.size(), kLongestEscape));
-  char last = ' ';
-  while (!text.empty()) last = base64::take_character(text);
-  return !absl::ascii_isalnum(last);
+  text.remove_prefix(text.size() - std::min(text.size(), base64::kLongestEscape));
+  base64::Character last;
+  for (; !text.empty(); text.remove_prefix(last.size)) last = base64::first_character(text);
+  return !absl::ascii_isalnum(last.value);
 }
 
 Magic first_magic(std::string_view bytes, bool is_pdf) {
@@ -195,6 +240,16 @@ Magic first_magic(std::string_view bytes, bool is_pdf) {
     if (const std::string_view magic = magic_at(bytes, offset); !magic.empty()) return {offset, magic};
   }
   return {bytes.size()};
+}
+
+size_t find_rare_magic(std::string_view bytes) {
+  for (size_t at = 0;; ++at) {
+    const Magic magic = first_magic(bytes.substr(at), false);
+    if (magic.bytes.empty()) return std::string_view::npos;
+    at += magic.offset;
+    if (const Kind kind = kKinds[first_pair(magic.bytes)]; kind == Kind::magic || kind == Kind::in_base64)
+      return at;
+  }
 }
 
 std::optional<ArchiveHeader> read_header(std::string_view magic, std::string_view bytes, bool is_start) {

@@ -17,6 +17,9 @@ struct Magic {
 /// `is_pdf` once kPdf has been found. Only then do a PDF's streams count.
 Magic first_magic(std::string_view bytes, bool is_pdf);
 
+/// Where the first magic is that packed bytes seldom have by chance, or npos.
+size_t find_rare_magic(std::string_view bytes);
+
 struct ArchiveHeader {
   size_t length = 0;
   std::unique_ptr<Decoder> decoder;  ///< For what follows, if that is packed in a known way.
@@ -27,8 +30,6 @@ struct ArchiveHeader {
   bool is_base64 = false;
 };
 
-/// The longest escape, as in \u0022.
-constexpr size_t kLongestEscape = 6;
 /// Whether base64 that follows this text begins a word. Within one, a magic is most likely chance.
 bool ends_word(std::string_view text);
 

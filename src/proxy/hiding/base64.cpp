@@ -18,50 +18,85 @@ using namespace base64;
 using Text = std::string_view;
 using Letter = Base64Text::Letter;
 
-/// No word or escape goes past one of these, so splitting, which is slow, may begin and end there.
-constexpr Text kMarks = "\" ,<";
-
-bool in_address(char c, bool with_ipv6) {
-  return absl::ascii_isdigit(c) || c == '.' || c == '-' || c == ':' || (with_ipv6 && absl::ascii_isxdigit(c));
+/// No word or escape goes past such a place, so splitting, which is slow, may begin and end there.
+bool is_mark(Text text, size_t at) {
+  if (text[at] != ' ')
+    return text[at] == '"' || text[at] == ',' || text[at] == '<' || text[at] == '\0' ||
+           !absl::ascii_isascii(text[at]);
+  return at > 0 && !absl::ascii_isspace(text[at - 1]) && text[at - 1] != ';' &&
+         !ends_in_escape(text.substr(0, at));
 }
 
-bool is_group_of_address(Text group, bool with_ipv6) {
+size_t after_last_mark(Text text, size_t at) {
+  while (at > 0 && !is_mark(text, at - 1)) --at;
+  return at;
+}
+
+/// Whether `text` begins with a group of letters whose three bytes all pass the test.
+bool begins_with_group(Text text, auto test) {
+  const Text group = text.substr(0, kGroup);
   if (group.size() < kGroup || !std::ranges::all_of(group, absl::ascii_isalnum)) return false;
   std::uint32_t bits = 0;
   for (const char c : group) bits = bits << 6 | value_of(c);
-  const auto fits = [&](int shift) { return in_address(static_cast<char>(bits >> shift), with_ipv6); };
+  const auto fits = [&](int shift) { return test(static_cast<char>(bits >> shift)); };
   return fits(16) && fits(8) && fits(0);
 }
 
-/// Every address fills a group of letters, and so few other groups look like that.
+/// Every address fills a group of letters, or two if it is in base64 or UTF-16 already. Few others look so.
 size_t find_group_of_address(Text text, size_t from, bool with_ipv6) {
-  for (size_t at = from; at + kGroup <= text.size(); at += Lanes::kCount) {
-    for (std::uint64_t starts = Lanes(text.substr(at)).within('L', with_ipv6 ? 'Z' : 'O'); starts != 0;
+  constexpr size_t kStep = Lanes::kCount - 2 * kGroup;
+  const auto is_plain = [&](char c) { return in_address(c, with_ipv6); };
+  const auto is_encoded = [&](char c) { return c == '\0' || absl::ascii_isalnum(c) || is_plain(c); };
+  for (size_t at = from; at + kGroup <= text.size(); at += kStep) {
+    const Lanes lanes(text.substr(at));
+    const std::uint64_t plain = lanes.within('L', with_ipv6 ? 'Z' : 'O');
+    // The first two letters of such groups. Those of a row of null bytes are left out.
+    const std::uint64_t null = lanes.is('A');
+    const std::uint64_t pair = (lanes.within('L', 'Z') | lanes.within('a', 'e') | null) &
+                               (lanes.within('A', 'H') | lanes.within('Q', 'X') | lanes.within('g', 'n') |
+                                lanes.within('w', 'z') | lanes.within('0', '3')) >>
+                                   1;
+    const std::uint64_t nulls = null & null >> 1 & null >> 2 & null >> 3;
+    const std::uint64_t nested = pair & pair >> kGroup & ~(nulls & nulls >> kGroup);
+    for (std::uint64_t starts = (plain | nested) & ((std::uint64_t{1} << kStep) - 1); starts != 0;
          starts &= starts - 1) {
-      const size_t start = at + std::countr_zero(starts);
-      if (is_group_of_address(text.substr(start, kGroup), with_ipv6)) return start;
+      const int place = std::countr_zero(starts);
+      const Text rest = text.substr(at + place);
+      const auto begins_with_two = [&](auto test) {
+        return begins_with_group(rest, test) && begins_with_group(rest.substr(kGroup), test);
+      };
+      if (begins_with_group(rest, is_plain) || ((nested >> place & 1) != 0 && begins_with_two(is_encoded)))
+        return at + place;
     }
   }
   return Text::npos;
 }
 
-/// Calls `on_word` for all but the word that reaches the text's end, which it returns.
-std::vector<Letter> split_words(Text text, size_t from,
+/// Calls `on_word` for all but the word that reaches the text's end, which it returns. `is_midway` if the
+/// text may lack the start of its first line.
+std::vector<Letter> split_words(Text text, size_t from, bool is_midway,
                                 absl::FunctionRef<void(std::span<const Letter>)> on_word) {
+  constexpr size_t kShortestBehindTabs = 16;  // a property list shortens its lines as it indents them
   std::vector<Letter> word;
   size_t line_letters = 0;
+  size_t full_line = kShortestLine;
   char previous = 0;
-  for (Text rest = text.substr(from); !rest.empty();) {
-    const size_t offset = text.size() - rest.size();
-    const bool is_second_half = previous == '\r' || text.substr(0, offset).ends_with("\\r");
-    const char c = previous = take_character(rest);
+  for (size_t at = from; at < text.size();) {
+    const auto [c, size, is_cut] = first_character(text.substr(at));
+    if (is_cut) break;
+    const size_t offset = std::exchange(at, at + size);
+    const bool is_second_half = std::exchange(previous, c) == '\r';
     if (value_of(c) != kNoLetter) {
       word.push_back({offset, value_of(c)});
       ++line_letters;
+      if (is_midway && offset < kLongestEscape) full_line = 0;
       continue;
     }
-    const bool is_full_line = std::exchange(line_letters, 0) >= kShortestLine;
-    if ((c == '\n' || c == '\r') && (is_full_line || is_second_half)) continue;
+    const bool goes_on = c == '\n' || c == '\r' ? line_letters >= full_line || is_second_half
+                                                : line_letters == 0 && absl::ascii_isblank(c);
+    line_letters = 0;
+    full_line = c == '\t' ? kShortestBehindTabs : kShortestLine;
+    if (goes_on) continue;
     on_word(word);
     word.clear();
   }
@@ -78,42 +113,39 @@ std::string decode(std::span<const Letter> letters) {
   return bytes;
 }
 
+void add_readings(std::span<const Letter> letters, std::vector<Base64Text>& readings) {
+  const auto word = std::make_shared<const std::vector<Letter>>(letters.begin(), letters.end());
+  for (size_t skipped = 0; skipped < std::min(kGroup, letters.size()); ++skipped)
+    readings.push_back({decode(letters.subspan(skipped)), word, skipped});
+}
+
 }  // namespace
+
+bool in_address(char c, bool with_ipv6) {
+  return absl::ascii_isdigit(c) || c == '.' || c == '-' || c == ':' || (with_ipv6 && absl::ascii_isxdigit(c));
+}
 
 std::vector<Base64Text> read_base64(Text text, bool with_ipv6) {
   constexpr size_t kShortestWord = 10;
   std::vector<Base64Text> readings;
   const auto read = [&](std::span<const Letter> word) {
-    if (word.size() < kShortestWord || find_group_of_address(text.substr(0, word.back().offset + 1),
-                                                             word[0].offset, with_ipv6) == Text::npos)
-      return;
-    for (size_t skipped = 0; skipped < kGroup; ++skipped) {
-      const auto letters = word.subspan(skipped);
-      readings.push_back({decode(letters), {letters.begin(), letters.end()}});
-    }
+    if (word.size() >= kShortestWord && find_group_of_address(text.substr(0, word.back().offset + 1),
+                                                              word[0].offset, with_ipv6) != Text::npos)
+      add_readings(word, readings);
   };
   for (size_t end = 0, group = 0; (group = find_group_of_address(text, end, with_ipv6)) != Text::npos;) {
-    const size_t start = text.find_last_of(kMarks, group) + 1;
-    end = std::min(text.find_first_of(kMarks, group), text.size() - 1) + 1;
-    read(split_words(text.substr(0, end), start, read));
+    for (end = group; end < text.size() && !is_mark(text, end);) ++end;
+    read(split_words(text.substr(0, end), after_last_mark(text, group), true, read));
   }
   return readings;
 }
 
-// Many plain words end in what could be an address's first character, so that one does not wait.
-size_t undecided_base64(Text text, bool with_ipv6) {
-  constexpr size_t kReach = 4 * kShortestLine;
-  text = last_bytes(text, kReach);
+std::vector<Base64Text> read_last_base64(Text text, bool is_midway) {
+  std::vector<Base64Text> readings;
   const std::vector<Letter> word =
-      split_words(text, text.find_last_of(kMarks) + 1, [](std::span<const Letter>) {});
-  size_t undecided = 0;
-  for (size_t skipped = 0; skipped < std::min(kGroup, word.size()); ++skipped) {
-    const std::string bytes = decode(std::span(word).subspan(skipped));
-    const size_t count = final_run_length(bytes, [&](char c) { return in_address(c, with_ipv6); });
-    if (count > 1)
-      undecided = std::max(undecided, text.size() - word[skipped + (bytes.size() - count) * 8 / 6].offset);
-  }
-  return undecided;
+      split_words(text, after_last_mark(text, text.size()), is_midway, [](std::span<const Letter>) {});
+  if (word.size() > 2) add_readings(word, readings);
+  return readings;
 }
 
 }  // namespace seawall::proxy

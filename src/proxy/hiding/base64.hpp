@@ -1,8 +1,9 @@
 // Reads the base64 in a text, such as a cookie or a token, so that it can be searched like any other text.
-// Either alphabet counts, with the escapes of URLs and JSON, and in MIME's lines.
+// Either alphabet counts, with the escapes of URLs, JSON and XML, and in lines that may be indented.
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,17 +18,23 @@ struct Base64Text {
   };
 
   std::string decoded;
-  std::vector<Letter> letters;
+  std::shared_ptr<const std::vector<Letter>> word;
+  size_t skipped = 0;
 
   /// Where the text has the two letters of that byte of `decoded`.
-  [[nodiscard]] size_t first_letter_of(size_t byte) const { return letters[8 * byte / 6].offset; }
-  [[nodiscard]] size_t last_letter_of(size_t byte) const { return letters[8 * byte / 6 + 1].offset; }
+  [[nodiscard]] size_t first_letter_of(size_t byte) const { return (*word)[skipped + 8 * byte / 6].offset; }
+  [[nodiscard]] size_t last_letter_of(size_t byte) const {
+    return (*word)[skipped + 8 * byte / 6 + 1].offset;
+  }
 };
 
-/// Each reading of a word in which there may be an address. Where its groups begin is not known.
+/// Each reading of a word in which there may be an address, even in a further encoding. Where its groups
+/// begin is not known.
 std::vector<Base64Text> read_base64(std::string_view text, bool with_ipv6);
 
-/// How many bytes at the end of `text` may be the start of an address in base64.
-size_t undecided_base64(std::string_view text, bool with_ipv6);
+/// Each reading of the word that reaches the text's end. `is_midway` if the text's start is missing.
+std::vector<Base64Text> read_last_base64(std::string_view text, bool is_midway);
+
+bool in_address(char c, bool with_ipv6);
 
 }  // namespace seawall::proxy

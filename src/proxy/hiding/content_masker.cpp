@@ -17,6 +17,10 @@ bool has_known_flags(char flags) {
   return (flags & ~kKnownFlags & 0xff) == 0;
 }
 
+bool has_magic(std::string_view bytes) {
+  return !first_magic(bytes, false).bytes.empty();
+}
+
 bool is_framed(std::string_view type) {
   return type.starts_with("application/grpc") || type.starts_with("application/connect+");
 }
@@ -38,14 +42,15 @@ Format format_of(std::string_view type) {
   if (type.ends_with("msgpack")) return Format::message_pack;
   if (contains_ignoring_case(type, "cbor")) return Format::cbor;
   if (contains_ignoring_case(type, "avro")) return Format::avro;
+  if (contains_ignoring_case(type, "thrift")) return Format::thrift;
   const bool is_plain_grpc = is_framed(type) && !contains_ignoring_case(type, "+");
   return is_plain_grpc || contains_ignoring_case(type, "proto") ? Format::protobuf : Format::unknown;
 }
 
 /// Only the binary formats that are known to have none are edited.
 bool may_have_checksum(std::string_view type) {
-  static constexpr std::array<std::string_view, 6> kWithout = {"thrift", "bson",  "java-serialized",
-                                                               "/pdf",   "/jpeg", "/gif"};
+  static constexpr std::array<std::string_view, 5> kWithout = {"bson", "java-serialized", "/pdf", "/jpeg",
+                                                               "/gif"};
   return !is_framed(type) && std::ranges::none_of(kWithout, [&](std::string_view name) {
     return contains_ignoring_case(type, name);
   });
@@ -107,7 +112,7 @@ void ContentMasker::fix_length() {
 }
 
 bool ContentMasker::mask(std::string& part, bool is_last) {
-  if (!compressed_) text_.options.has_checksum = archives_.has_checksum();
+  if (!is_within_message()) text_.options.has_checksum = archives_.has_checksum();
   return search(part, is_last) && !text_.is_spoiled();
 }
 
@@ -136,7 +141,7 @@ bool ContentMasker::search_base64_frames(std::string& part, bool is_last) {
 }
 
 bool ContentMasker::search_bytes(std::string& part, bool is_last) {
-  if (compressed_) return search_messages(part, is_last);
+  if (is_within_message()) return search_messages(part, is_last);
   if (is_framed_) leave_out_compressed(part);
   if (!archives_.step(part, is_last)) return false;
   const bool ends_message = is_framed_ && unread_ahead_ == 0 && header_ahead_.empty() && !is_busy();
@@ -152,10 +157,12 @@ bool ContentMasker::search_bytes(std::string& part, bool is_last) {
 }
 
 bool ContentMasker::search_messages(std::string& part, bool is_last) {
-  if ((compressed_ && !step_compressed(part)) || !mask_messages(unread_messages_, part)) return false;
-  if (!compressed_) std::string().swap(messages_);
+  if (is_within_message() && !(compressed_ ? step_compressed(part) : follow_file(std::nullopt, part)))
+    return false;
+  if (!mask_messages(unread_messages_, part)) return false;
+  if (!is_within_message()) std::string().swap(messages_);
   if (!is_last || is_busy()) return true;
-  if (held_.size() > kMessageHeaderBytes) return false;
+  if (held_.size() > kMessageHeaderBytes || !masked_.empty()) return false;
   std::string rest = std::exchange(held_, {});
   text_.mask(rest, true);
   part += rest;
@@ -178,7 +185,7 @@ void ContentMasker::leave_out_compressed(std::string_view part) {
 }
 
 bool ContentMasker::mask_messages(std::string_view& input, std::string& out) {
-  while (!input.empty() && !compressed_) {
+  while (!input.empty() && !is_within_message()) {
     if (unread_ == 0) {
       if (held_.empty() && !has_known_flags(input[0])) {  // an error page
         is_framed_ = false;
@@ -193,20 +200,46 @@ bool ContentMasker::mask_messages(std::string_view& input, std::string& out) {
       if (held_.append(more).size() < kMessageHeaderBytes) break;
       unread_ = message_length(held_);
       if ((held_[0] & kCompressed) == 0 || unread_ == 0) out += std::exchange(held_, {});
-      if (!held_.empty() && unread_ > CompressedMessage::kMaxBytes) return false;
+      is_copied_ = unread_ <= CompressedMessage::kMaxBytes;
+      if (!is_copied_ && (!held_.empty() || (file_ && file_->archives().is_within_archive()))) return false;
       continue;
     }
     std::string part(input.substr(0, unread_));
     input.remove_prefix(part.size());
     unread_ -= part.size();
     if (held_.empty()) {
-      text_.mask(part, unread_ == 0);
-      out += part;
+      if (!mask_plain(std::move(part), out)) return false;
     } else {
       held_ += part;
       if (unread_ == 0 && !begin_compressed()) return false;
     }
   }
+  return true;
+}
+
+// A message that may carry an archive on waits until it is whole, since only then is its field known.
+bool ContentMasker::mask_plain(std::string part, std::string& out) {
+  constexpr size_t kTellingBytes = size_t{16} << 10;  // a file begins near its message's start
+  const bool waits = file_ && file_->archives().is_within_archive();
+  if (is_copied_) {
+    const bool was_short = copy_.size() < kTellingBytes;
+    copy_ += part;
+    if (!file_ && was_short && copy_.size() >= kTellingBytes) is_copied_ = has_magic(copy_);
+    if (!is_copied_) std::string().swap(copy_);
+  }
+  text_.mask(part, unread_ == 0);
+  (waits ? masked_ : out) += part;
+  return unread_ > 0 || follow_file(std::exchange(copy_, {}), out);
+}
+
+bool ContentMasker::follow_file(std::optional<std::string_view> message, std::string& out) {
+  if (!file_ && has_magic(message.value_or(""))) file_ = std::make_unique<StreamedFile>(*hider_, *viewer_);
+  if (file_) {
+    file_bytes_ += message.value_or("").size();
+    if (!(message ? file_->add(*message) : file_->step()) || file_->archives().is_too_costly(file_bytes_))
+      return false;
+  }
+  if (!is_within_message()) out += std::exchange(masked_, {});
   return true;
 }
 
@@ -225,15 +258,14 @@ bool ContentMasker::step_compressed(std::string& out) {
   decoded_in_messages_ += compressed_->decoded_bytes() - decoded_before;
   if (!compressed_->is_done()) return true;
   const std::unique_ptr<CompressedMessage> searched = std::move(compressed_);
-  const std::string message = std::exchange(held_, {});
-  if (!searched->has_changed()) {
-    out += message;
-    return true;
+  masked_ = std::exchange(held_, {});
+  if (searched->has_changed()) {
+    if (has_fixed_length_) return false;
+    masked_.assign(1, static_cast<char>(masked_[0] & ~kCompressed));
+    append_little_endian(masked_, __builtin_bswap32(searched->masked().size()), 4);
+    masked_ += searched->masked();
   }
-  out += static_cast<char>(message[0] & ~kCompressed);
-  append_little_endian(out, __builtin_bswap32(searched->masked().size()), 4);
-  out += searched->masked();
-  return !has_fixed_length_;
+  return follow_file(searched->masked(), out);
 }
 
 }  // namespace seawall::proxy

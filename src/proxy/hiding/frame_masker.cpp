@@ -21,12 +21,17 @@ bool FrameMasker::mask(std::string_view& input, std::string& out, bool stops_bet
       frames_.push_back({std::string(input.substr(0, head_bytes)), is_control ? 0 : length});
       input.remove_prefix(head_bytes);
       if (is_control) {
+        constexpr int kClose = 8;
+        const size_t code_bytes = (head[0] & 0x0f) == kClose ? std::min<size_t>(length, 2) : 0;
         std::string payload(input.substr(0, length));
         input.remove_prefix(length);
-        control_.mask(payload, true);
+        // A code's second byte may be that of a digit. A careless application may also leave the code out.
+        std::string reason = payload.substr(code_bytes);
+        control_.mask(reason, true);
+        payload.replace(code_bytes, reason.size(), reason);
+        if (code_bytes > 0 && absl::ascii_isalnum(payload[0])) control_.mask(payload, true);
         if (control_.is_spoiled()) return false;
         frames_.back().head += payload;
-        constexpr int kClose = 8;
         if ((head[0] & 0x0f) == kClose && !std::exchange(ends_message_, true) && !mask_data({}, out))
           return false;
         release(out);

@@ -4,7 +4,7 @@
 
 #include <charconv>
 
-#include "proxy/hiding/base64.hpp"
+#include "proxy/hiding/layers.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -106,15 +106,17 @@ std::vector<IpAddress> Hider::find_guesses(const Viewer& viewer) const {
   std::string request;
   write_head(request, viewer.request, {});
   request.append(viewer.request_body).append("\n");
-  const std::vector<Base64Text> readings = read_base64(request, with_ipv6(viewer));
-  request += unescaped(request);
-  for (const Base64Text& reading : readings) request.append(reading.decoded).append("\n");
   std::vector<IpAddress> guesses;
-  find_mentions(request, with_ipv6(viewer), [&](const Mention& mention) {
-    if (rule_for(mention.address, viewer) && std::ranges::count(guesses, mention.address) == 0)
-      guesses.push_back(mention.address);
-    return false;
-  });
+  const auto search = [&](std::string_view text) {
+    find_mentions(text, with_ipv6(viewer), [&](const Mention& mention) {
+      if (rule_for(mention.address, viewer) && std::ranges::count(guesses, mention.address) == 0)
+        guesses.push_back(mention.address);
+      return false;
+    });
+  };
+  search(request);
+  search(unescaped(request));
+  visit_layers(request, {.with_ipv6 = with_ipv6(viewer)}, [&](const Layer& layer) { search(layer.text); });
   return guesses;
 }
 

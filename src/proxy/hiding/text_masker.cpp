@@ -2,15 +2,15 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "proxy/hiding/base64.hpp"
+#include "proxy/hiding/layers.hpp"
 #include "proxy/hiding/length_prefixes.hpp"
 #include "proxy/hiding/spelling.hpp"
-#include "proxy/hiding/wide_text.hpp"
 
 namespace seawall::proxy {
 namespace {
 
 constexpr size_t kContextBytes = 128;
+constexpr size_t kStretchedBytes = 2048;
 constexpr size_t kMaxHostBytes = kMentionReach / 3;
 
 std::string padded_mask(const Mention& mention) {
@@ -32,12 +32,16 @@ void TextMasker::mask(std::string& part, bool is_last) {
   if (options.may_have_checksum && start_ == 0) is_wide_ = begins_wide(part);
   const size_t from = context_bytes_;
   const bool with_ipv6 = hider_->with_ipv6(*viewer_);
+  const std::vector<Edit> edits = find_edits(part, from, is_last);
+  const std::string_view tail = last_bytes(part, is_stretched_ ? kStretchedBytes : 2 * kContextBytes);
   const size_t waiting =
-      is_last ? 0 : std::max(undecided_tail(part, with_ipv6), undecided_base64(part, with_ipv6));
+      is_last ? 0
+              : std::max(undecided_tail(part, with_ipv6),
+                         undecided_in_layers(tail, with_ipv6, start_ + part.size() > tail.size()));
   size_t cut = std::max(from, part.size() - waiting);
   std::string masked;
   size_t copied = from;
-  for (const Edit& edit : find_edits(part, from, is_last)) {
+  for (const Edit& edit : edits) {
     if (edit.offset >= cut) break;
     is_spoiled_ |= edit.spoils;
     if (edit.offset < copied) continue;
@@ -47,7 +51,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
   }
   is_spoiled_ |= may_be_damaged(is_last);
   cut = std::max(cut, copied);
-  context_bytes_ = is_last ? 0 : std::min(cut, kContextBytes);
+  context_bytes_ = is_last ? 0 : std::min(cut, is_stretched_ ? kStretchedBytes : kContextBytes);
   carried_.assign(part, cut - context_bytes_);
   part.resize(cut);
   part.replace(0, copied, masked);
@@ -55,7 +59,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
   std::erase_if(edges_, [&](const Edge& edge) { return is_last || edge.offset <= start_; });
   if (!is_last) return;
   earlier_edits_ = edits_;
-  is_ambiguous_ = false;
+  is_ambiguous_ = is_stretched_ = false;
   first_binary_ = UINT64_MAX;
   protobuf_.reset();
 }
@@ -78,7 +82,12 @@ void TextMasker::survey(std::string_view part) {
   protobuf_->read(part, edges_);
 }
 
-std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last) {
+std::vector<Edge> TextMasker::find_edges(std::string_view text) {
+  // A length that is still in sight is read again, since the bytes that have come may disprove it.
+  constexpr size_t kLongestPrefix = 6;
+  std::erase_if(edges_, [&](const Edge& edge) {
+    return edge.length > 0 && (start_ == 0 || edge.offset - edge.length >= start_ + kLongestPrefix);
+  });
   std::vector<Edge> edges = edges_;
   // In a protocol buffer, the last byte of a number would often pass for a length.
   const std::uint64_t protobuf_end = std::max(start_, protobuf_ ? protobuf_->plausible_bytes() : 0);
@@ -86,26 +95,53 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last
     find_prefixed_strings(text, start_, options.format, edges);
     const auto is_within = [&](const Edge& edge) { return edge.offset < protobuf_end; };
     edges.erase(std::remove_if(edges.begin() + std::ssize(edges_), edges.end(), is_within), edges.end());
-    std::ranges::sort(edges, {}, [](const Edge& edge) { return std::pair(edge.offset, !edge.is_sure); });
+    std::ranges::sort(edges, {},
+                      [](const Edge& edge) { return std::tuple(edge.offset, !edge.is_sure, ~edge.length); });
     edges.erase(std::ranges::unique(edges, {}, &Edge::offset).begin(), edges.end());
+    if (declares_lengths(
+            options.format)) {  // A long string's length will be out of sight when its end comes.
+      edges_ = edges;
+      std::erase_if(edges_, [](const Edge& edge) { return edge.length <= kLongestGuess; });
+    }
   }
-  std::vector<Mention> mentions;
+  return edges;
+}
+
+std::vector<TextMasker::Find> TextMasker::find_narrow(std::string_view text, bool is_last) {
+  const std::vector<Edge> edges = find_edges(text);
+  const bool is_declared = declares_lengths(options.format);
+  std::vector<Find> mentions;
   const auto in_word = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == ':'; };
   size_t from = 0;
   const auto search_up_to = [&](size_t to) {
     for (Mention mention : hider_->find(text.substr(from, to - from), *viewer_, guesses_)) {
-      if (mention.offset == 0 && is_first_digit(text.substr(0, from), text.substr(from), is_last)) continue;
+      if (mention.offset == 0 &&
+          is_first_digit(text.substr(0, from), text.substr(from), is_last, options.format))
+        continue;
       mention.offset += from;
-      mentions.push_back(mention);
+      const size_t end = mention.offset + mention.length;
+      const bool lost_first = mention.offset == from && from > 0 && absl::ascii_isdigit(text[from - 1]);
+      const bool lost_last = end == to && to < text.size() && absl::ascii_isdigit(text[to]);
+      const Span span{start_ + mention.offset, start_ + end};
+      const Span wider{span.begin - (lost_first ? 1 : 0), span.end + (lost_last ? 1 : 0)};
+      mentions.push_back({mention, is_declared && (lost_first || lost_last) &&
+                                       evidence_for(edges, wider) >=
+                                           std::max(evidence_for(edges, span), Evidence::doubtful)});
     }
     from = to;
   };
-  for (const Edge& edge : edges) {
-    const size_t at = edge.offset - start_;
-    if (at > from && at < text.size() && in_word(text[at - 1]) && in_word(text[at])) search_up_to(at);
-  }
+  const auto search_between = [&](bool only_sure_edges) {
+    from = 0;
+    for (const Edge& edge : edges) {
+      const size_t at = edge.offset - start_;
+      if (only_sure_edges && !edge.is_sure) continue;
+      if (at > from && at < text.size() && in_word(text[at - 1]) && in_word(text[at])) search_up_to(at);
+    }
+  };
+  search_between(false);
   const bool is_divided = from > 0;
   search_up_to(text.size());
+  if (is_declared) search_between(true);  // a mistaken edge may part an address that a sure one ends
   if (options.format == Format::unknown) {
     for (const std::string_view string : undeclared_strings(text)) {
       for (const Mention& mention : hider_->find(string, *viewer_, guesses_))
@@ -124,9 +160,22 @@ std::vector<Mention> TextMasker::find_narrow(std::string_view text, bool is_last
         return true;
       return !edge.is_sure || (edge.offset > begin + 1 && edge.offset + 2 < end);
     };
-    if (std::any_of(std::ranges::upper_bound(edges, begin, {}, &Edge::offset),
-                    std::ranges::lower_bound(edges, end, {}, &Edge::offset), is_doubtful))
-      mentions.push_back(mention);
+    const std::span within(std::ranges::upper_bound(edges, begin, {}, &Edge::offset),
+                           std::ranges::lower_bound(edges, end, {}, &Edge::offset));
+    const bool is_named = std::ranges::any_of(within, is_doubtful);
+    const auto early_end = std::ranges::find_if(within, [&](const Edge& edge) {
+      return edge.length > 0 && edge.offset + 2 >= end &&
+             absl::ascii_isxdigit(text[edge.offset - start_ - 1]);
+    });
+    if (!is_declared || early_end == within.end()) {
+      if (is_named || (is_declared && !within.empty() && evidence_for(edges, {begin, end}) != Evidence::none))
+        mentions.push_back({mention});
+      continue;
+    }
+    // A mask would overwrite the next field, if the string does end there.
+    const Evidence whole = evidence_for(edges, {begin, end});
+    if (!early_end->is_sure || whole != Evidence::none)
+      mentions.push_back({mention, early_end->is_sure || whole != Evidence::sure});
   }
   return mentions;
 }
@@ -150,41 +199,38 @@ bool TextMasker::spares(const Mention& mention) const {
 
 std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size_t from, bool is_last) {
   std::vector<Edit> edits;
-  for (const Mention& mention : find_narrow(text, is_last)) {
+  for (const auto& [mention, is_ambiguous] : find_narrow(text, is_last)) {
     if (mention.offset < from || spares(mention)) continue;
-    if (options.keeps_length || first_binary_ <= start_ + mention.offset + mention.length) {
+    if (is_ambiguous) {
+      edits.push_back({.offset = mention.offset, .spoils = true});
+    } else if (options.keeps_length || first_binary_ <= start_ + mention.offset + mention.length) {
       edits.push_back({mention.offset, mention.length, padded_mask(mention)});
     } else {
       edits.push_back(point_url(text, from, mention)
                           .value_or(Edit{mention.offset, mention.length, std::string(mention.mask)}));
     }
   }
-  add_wide_edits(text, from, edits);
-  add_base64_edits(text, from, edits);
+  const LayerOptions layers{hider_->with_ipv6(*viewer_), start_, options.format != Format::text};
+  if (!visit_layers(text, layers, [&](const Layer& layer) { add_edits(layer, text, from, edits); }))
+    edits.push_back({.offset = from, .spoils = true});
   std::ranges::sort(edits, {}, [](const Edit& edit) { return std::pair(edit.offset, edit.length); });
   return edits;
 }
 
-void TextMasker::add_wide_edits(std::string_view text, size_t from, std::vector<Edit>& edits) {
-  for (const WideText& wide : read_wide(text, start_, options.format != Format::text)) {
-    for (const Mention& mention : hider_->find(wide.narrow, *viewer_, guesses_)) {
-      Edit edit{wide.first + mention.offset * wide.width, (mention.length - 1) * wide.width + 1};
-      if (edit.offset < from || spares(mention)) continue;
-      edit.text = text.substr(edit.offset, edit.length);
+// Nothing shows whether a signature or checksum covers a word of base64, so none is ever edited.
+void TextMasker::add_edits(const Layer& layer, std::string_view text, size_t from, std::vector<Edit>& edits) {
+  is_stretched_ |= layer.outer != nullptr && (layer.wide != nullptr || layer.outer->wide != nullptr);
+  for (const Mention& mention : hider_->find(layer.text, *viewer_, guesses_)) {
+    const size_t first = layer.first_place_of(mention.offset);
+    const size_t last = layer.last_place_of(mention.offset + mention.length - 1);
+    if (layer.wide == nullptr || layer.outer != nullptr) {
+      if (last >= from && !mention.may_be_identifier && !is_harmless(mention))
+        edits.push_back({.offset = std::max(from, first), .spoils = true});
+    } else if (first >= from && !spares(mention)) {
+      Edit edit{first, last + 1 - first, std::string(text.substr(first, last + 1 - first))};
       const std::string mask = padded_mask(mention);
-      for (size_t i = 0; i < mask.size(); ++i) edit.text[i * wide.width] = mask[i];
+      for (size_t i = 0; i < mask.size(); ++i) edit.text[i * layer.wide->width] = mask[i];
       edits.push_back(std::move(edit));
-    }
-  }
-}
-
-// Nothing shows whether a signature or checksum covers a word, so none is ever edited.
-void TextMasker::add_base64_edits(std::string_view text, size_t from, std::vector<Edit>& edits) {
-  for (const Base64Text& reading : read_base64(text, hider_->with_ipv6(*viewer_))) {
-    for (const Mention& mention : hider_->find(reading.decoded, *viewer_, guesses_)) {
-      if (mention.may_be_identifier || is_harmless(mention)) continue;
-      if (reading.last_letter_of(mention.offset + mention.length - 1) < from) continue;
-      edits.push_back({.offset = std::max(from, reading.first_letter_of(mention.offset)), .spoils = true});
     }
   }
 }

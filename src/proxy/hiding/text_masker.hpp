@@ -10,6 +10,8 @@ namespace seawall::proxy {
 /// The field that says that something was masked.
 constexpr std::string_view kReplacedField = "Seawall-Replaced";
 
+struct Layer;
+
 class TextMasker {
  public:
   struct Options {
@@ -46,17 +48,23 @@ class TextMasker {
     bool spoils = false;
   };
 
+  struct Find {
+    Mention mention;
+    bool is_ambiguous = false;  ///< It also reads as another address, and a byte beside that.
+  };
+
   /// Notes what the next bytes of the text show of its format.
   void survey(std::string_view part);
+  /// In order.
+  std::vector<Edge> find_edges(std::string_view text);
   /// Within strings, where the format has any. They may overlap, and are in no order.
-  std::vector<Mention> find_narrow(std::string_view text, bool is_last);
+  std::vector<Find> find_narrow(std::string_view text, bool is_last);
   [[nodiscard]] bool is_unknown_binary() const;
   [[nodiscard]] bool may_be_damaged(bool is_last) const;
   [[nodiscard]] bool spares(const Mention& mention) const;
   /// For mentions that begin at `from` or later, in order.
   std::vector<Edit> find_edits(std::string_view text, size_t from, bool is_last);
-  void add_wide_edits(std::string_view text, size_t from, std::vector<Edit>& edits);
-  void add_base64_edits(std::string_view text, size_t from, std::vector<Edit>& edits);
+  void add_edits(const Layer& layer, std::string_view text, size_t from, std::vector<Edit>& edits);
   [[nodiscard]] std::optional<Edit> point_url(std::string_view text, size_t from,
                                               const Mention& mention) const;
 
@@ -72,6 +80,7 @@ class TextMasker {
   size_t edits_ = 0;
   size_t earlier_edits_ = 0;  // in the texts before this one
   bool is_wide_ = false;
+  bool is_stretched_ = false;  // by UTF-16 and base64 together, in which an address takes many bytes
   bool is_ambiguous_ = false;  // something reads both as an address and as its neighbour
   bool is_spoiled_ = false;
 };
