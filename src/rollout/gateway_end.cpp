@@ -80,6 +80,7 @@ class GatewayEnd::Shell {
   [[nodiscard]] const Partners& partners() const { return logic_.partners(); }
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return logic_.request_rules(); }
   [[nodiscard]] bool is_behind() const { return logic_.is_behind(); }
+  [[nodiscard]] bool is_irreplaceable() const { return logic_.is_irreplaceable(Clock::now()); }
 
   std::function<void(ByteView)> on_spending = [](ByteView) {};
 
@@ -192,6 +193,10 @@ const std::vector<rules::Record>& GatewayEnd::request_rules() const {
 
 bool GatewayEnd::is_behind() const {
   return shell_->is_behind();
+}
+
+bool GatewayEnd::is_irreplaceable() const {
+  return shell_->is_irreplaceable();
 }
 
 void GatewayEnd::on_spending(std::function<void(ByteView)> handler) {

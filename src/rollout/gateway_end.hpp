@@ -48,6 +48,8 @@ class GatewayEnd {
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const;
   /// Whether the mesh has newer ones, so that this gateway must judge no request.
   [[nodiscard]] bool is_behind() const;
+  /// As in GatewayLogic.
+  [[nodiscard]] bool is_irreplaceable() const;
   /// For what other gateways send under Topic::abuse: their clients' use of those rules' limits.
   void on_spending(std::function<void(ByteView message)> handler);
 

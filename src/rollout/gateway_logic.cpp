@@ -4,6 +4,7 @@ namespace seawall::rollout {
 namespace {
 
 constexpr Duration kAskPeriod = 100ms;
+constexpr Duration kLongestElection = 10s;
 
 }  // namespace
 
@@ -37,6 +38,10 @@ bool GatewayLogic::lacks_request_rules(Instant now) const {
   return balance > 0;
 }
 
+bool GatewayLogic::is_irreplaceable(Instant now) const {
+  return vouches_ && (is_leader_in_doubt_ || now > vouched_for_ + kLongestElection);
+}
+
 void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask, Instant now) {
   if (ask.in_service()) reports_[site] = {now, {ask.request_rules_version()}, ask.request_rules_digest()};
   wire::Answer answer = vouches_ ? vouch_for(ask) : wire::Answer();
@@ -50,6 +55,7 @@ void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask, Instant now) {
 void GatewayLogic::handle_answer(NodeId controller, const wire::Answer& answer, Instant now) {
   if (!subscriber_.heeds({answer.leader_term()})) return;
   leader_ = controller;
+  is_leader_in_doubt_ = !asked_at(answer, mesh_) && answer.released() == 0;
   if (const auto asked = asked_at(answer, mesh_)) {
     vouches_ = true;
     vouched_for_ = std::max(vouched_for_, *asked);

@@ -43,6 +43,8 @@ class GatewayLogic {
   /// An earlier run may have been counted towards an acknowledgement. This one vouches only once the
   /// controller quorum has told it of every release so far.
   [[nodiscard]] bool vouches() const { return vouches_; }
+  /// Whether it vouches, and a new run could not: no controller leads, or the rules are on hold.
+  [[nodiscard]] bool is_irreplaceable(Instant now) const;
   /// The controller that it last heard lead.
   [[nodiscard]] NodeId leader() const { return leader_; }
 
@@ -78,6 +80,7 @@ class GatewayLogic {
   Version released_;
   store::Term released_term_;
   bool vouches_ = false;
+  bool is_leader_in_doubt_ = false;
   NodeId leader_;
   Instant next_ask_;
 };

@@ -12,6 +12,7 @@ History::Evicted History::add(const stored::Receipt& receipt) {
     for (const stored::Receipt& earlier : receipts_ | std::views::values | std::views::reverse) {
       if (!earlier.withheld()) break;
       forget_id(earlier);
+      discarded_.insert(Version{earlier.version()});
     }
   }
   receipts_[version] = receipt;
@@ -24,6 +25,7 @@ History::Evicted History::add(const stored::Receipt& receipt) {
   for (; account.receipts.size() > kReceiptsPerUser; account.receipts.pop_front()) {
     const auto oldest = receipts_.extract(account.receipts.front());
     forget_id(oldest.mapped());
+    discarded_.erase(oldest.key());
     evicted.receipts.push_back(oldest.key());
   }
   for (; !account.undos.empty(); account.undos.pop_front()) {

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 #include <string>
 
 #include "rollout/protocol.hpp"
@@ -30,6 +31,8 @@ class History {
   [[nodiscard]] const stored::Receipt* find(Version version) const;
   [[nodiscard]] const stored::Receipt* find(const std::string& user, const std::string& id) const;
   [[nodiscard]] const std::map<Version, stored::Receipt>& receipts() const { return receipts_; }
+  /// Whether a restore replaced that write before any site had it.
+  [[nodiscard]] bool was_discarded(Version version) const { return discarded_.contains(version); }
 
  private:
   struct Account {
@@ -42,6 +45,7 @@ class History {
   void forget_id(const stored::Receipt& receipt);
 
   std::map<Version, stored::Receipt> receipts_;
+  std::set<Version> discarded_;
   std::map<std::string, Account> accounts_;
 };
 

@@ -49,7 +49,10 @@ bool Claims::are_enough(const stored::State& state) const {
   const size_t heard = std::ranges::count_if(gateways_, [&](NodeId id) { return claims_.contains(id); });
   const size_t with_rules =
       std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
-  return (2 * heard > gateways_.size() && !was_just_forced) || 2 * with_rules >= gateways_.size() ||
+  const bool are_gateways_enough = was_just_forced
+                                       ? with_rules == gateways_.size()
+                                       : 2 * heard > gateways_.size() || 2 * with_rules >= gateways_.size();
+  return are_gateways_enough ||
          reached_by_majority(sites_, [&](NodeId id) { return highest_at(id); }) != Version{};
 }
 

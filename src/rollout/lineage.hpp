@@ -30,8 +30,9 @@ class Claims {
   void set_members(std::vector<NodeId> sites, Roster gateways);
   void hear(NodeId node, const wire::Ask& ask);
 
-  /// Whether those that were heard would know of any acknowledged version: half of the gateways or most sites
-  /// with their rules. Unless the store was just forced, most gateways will do even with empty disks.
+  /// Whether those that were heard would know of any acknowledged version: most sites with their rules, half
+  /// of the gateways with theirs, or most gateways. A store that was just forced needs those sites or every
+  /// gateway's rules, since versions are acknowledged however many gateways are away.
   [[nodiscard]] bool are_enough(const stored::State& state) const;
   /// Whether that node has a version that the log lacks.
   [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;

@@ -144,7 +144,10 @@ StoredLog parse_log(std::vector<store::Entry> entries) {
 void skip_ahead(store::Store& store, store::Term term, stored::State state, Version seen,
                 std::function<void()> done) {
   store::Write write = erase_leftovers(state);
-  state.set_head(std::max(state.head(), seen.value) + kSkip);
+  // Numbers keep to the clock while they can, since the next store may have nothing else to go by.
+  const std::uint64_t by_clock = store.first_term().value + kSkip;
+  const std::uint64_t highest = std::max(state.head(), seen.value);
+  state.set_head(highest < by_clock ? by_clock : highest + kSkip);
   state.set_skipped_to(state.head());
   note_term(state, term);
   put_next_state(state, write);

@@ -169,6 +169,7 @@ class TableReader {
   /// What each row must show for the next column to count as its last address.
   enum class Proof : std::uint8_t {
     none,     ///< The user or the headings have said so.
+    start,    ///< The address is its network's first. A host's record may name the network that it is in.
     network,  ///< The two span exactly one network.
     length,   ///< A third column gives that network's length.
   };
@@ -380,7 +381,8 @@ class TableReader {
     extent_column_ = *column_ + 1;
     only_heading_shows_extent_ = by_heading && second.empty();
     const bool is_range = is_headed(0, kStartHeadings) && is_headed(1, kEndHeadings);
-    if (is_headed(1, kSizeHeadings) || (is_range && wanted_column_.empty())) return;
+    if (is_headed(1, kSizeHeadings)) needed_proof_ = Proof::start;
+    if (needed_proof_ == Proof::start || (is_range && wanted_column_.empty())) return;
     const bool is_pair =
         is_headed(1, " broadcast ") ||
         ((is_headed(0, kStartHeadings) || is_headed(0, kFirstHeadings)) &&
@@ -394,6 +396,8 @@ class TableReader {
     const std::string_view last = field_at(fields, *extent_column_);
     if (needed_proof_ == Proof::none || last.empty() || is_single(last_entry_, last)) return true;
     const std::vector<Prefix> entry = parse_list_entry(join_entry(last_entry_, last));
+    if (needed_proof_ == Proof::start)
+      return entry.empty() || entry[0].address() == parse_list_entry(last_entry_)[0].address();
     if (entry.size() != 1) return false;
     const std::string_view length = field_at(fields, *extent_column_ + 1);
     return needed_proof_ == Proof::network || last.starts_with("255.") ||

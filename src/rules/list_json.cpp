@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
+#include <deque>
 #include <map>
 
 #include "base/error.hpp"
@@ -117,7 +118,7 @@ class Document {
 
   void visit(const Json& value, bool in_array) {
     if (value.is_array()) {
-      for (const Json& item : value) visit(item, true);
+      for (const Json& item : value) item.is_array() ? visit_row(item) : visit(item, true);
     } else if (value.is_object()) {
       for (auto item = value.begin(); item != value.end(); ++item) {
         path_.emplace(path_.begin(), item.key());
@@ -130,6 +131,21 @@ class Document {
       }
     } else if (value.is_string() && in_array) {
       add(fields_[path_], value.get_ref<const std::string&>());
+    }
+  }
+
+  /// An array within an array is a table's row, and its fields are named by number.
+  void visit_row(const Json& row) {
+    for (size_t column = 0; column < row.size(); ++column) {
+      if (column >= kMaxFields) throw InputError("an entry has over {} fields", kMaxFields);
+      if (column == column_names_.size()) column_names_.push_back(std::to_string(column + 1));
+      path_.emplace(path_.begin(), column_names_[column]);
+      if (row[column].is_string() && column + 1 < row.size() && row[column + 1].is_primitive()) {
+        add_member(row[column].get_ref<const std::string&>(), Json::object({{"size", row[column + 1]}}));
+      } else {
+        visit(row[column], true);
+      }
+      path_.erase(path_.begin());
     }
   }
 
@@ -206,6 +222,7 @@ class Document {
 
   static constexpr size_t kMaxNamesShown = 12;
   static constexpr size_t kMaxFields = 1000;
+  std::deque<std::string> column_names_;
   Path path_;
   std::map<Path, Field> fields_;
   size_t prefix_count_ = 0;

@@ -26,6 +26,22 @@ constexpr std::string_view kSpamhausJson = R"({"cidr":"192.0.2.0/24","sblid":"SB
 {"type":"metadata","records":2}
 )";
 
+TEST(ListFile, AHostBesideItsNetmaskIsNotWidened) {
+  const std::string_view file = "ip,netmask\n11.1.1.7,255.255.0.0\n";
+  EXPECT_THAT([&] { read(file, "ip"); }, ThrowsMessage<InputError>(HasSubstr("--column 1-1")));
+  EXPECT_EQ(read(file, "1-1"), "11.1.1.7/32");
+  EXPECT_EQ(read(file, "1-2"), "11.1.0.0/16");
+}
+
+TEST(ListFile, JsonRowsThatAreArraysKeepTheirColumns) {
+  const std::string_view flows = R"({"rows": [["11.1.1.1", "11.9.9.9", "scan"]]})";
+  EXPECT_THAT([&] { read(flows); }, ThrowsMessage<InputError>(HasSubstr("--column")));
+  EXPECT_EQ(read(flows, "1"), "11.1.1.1/32");
+  EXPECT_THROW(read(R"([["11.1.1.0", "255.255.255.0"]])"), InputError);
+  EXPECT_THROW(read(R"([["11.1.1.0", 24]])"), InputError);
+  EXPECT_EQ(read(R"([["11.1.1.1", 100], ["11.1.1.3", 24]])"), "11.1.1.1/32 11.1.1.3/32");
+}
+
 TEST(ListFile, EveryFormGivesTheSameEntries) {
   const std::vector<std::string_view> files = {
       kFirehol,

@@ -29,10 +29,11 @@ void check_as_successor(const node::Directories& directories, int format) {
     load_service(profile.mesh, service, directories.config, contexts);
 }
 
-Restarts::Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels, Path program,
-                   std::optional<Legacy> legacy)
+Restarts::Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,
+                   const rollout::GatewayEnd& rules, Path program, std::optional<Legacy> legacy)
     : node_(node),
       supervisor_(supervisor),
+      rules_(rules),
       program_(std::move(program)),
       inheritance_(node, supervisor, tunnels, std::move(legacy)),
       departure_(node, supervisor, tunnels, std::bind_front(&Restarts::fail, this)),
@@ -72,6 +73,10 @@ http::Json Restarts::status() const {
 void Restarts::begin() {
   if (is_stopping_) throw InputError("not restarting: the gateway is stopping");
   if (is_under_way()) throw InputError("not restarting: a restart is under way");
+  if (rules_.is_irreplaceable()) {
+    throw InputError(
+        "not restarting: no controller leads, or the rules are on hold, so sites could lose their leases");
+  }
   if (::access(program_.c_str(), X_OK) != 0)
     throw InputError("not restarting: cannot run {}", program_.string());
   const std::optional<identity::Profile> fresh = node::check_restart(node_.profile());

@@ -6,13 +6,14 @@
 
 #include "gateway/handover/departure.hpp"
 #include "gateway/handover/inheritance.hpp"
+#include "rollout/gateway_end.hpp"
 
 namespace seawall::gateway {
 
 class Restarts {
  public:
-  Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels, Path program,
-           std::optional<Legacy> legacy);
+  Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,
+           const rollout::GatewayEnd& rules, Path program, std::optional<Legacy> legacy);
 
   /// For when the gateway is told to stop. Calls back once this process has the connections, and so can drain
   /// them. If they have left already, the successor is told to stop instead.
@@ -32,6 +33,7 @@ class Restarts {
 
   node::Node& node_;
   Supervisor& supervisor_;
+  const rollout::GatewayEnd& rules_;
   Path program_;
   Inheritance inheritance_;
   Departure departure_;

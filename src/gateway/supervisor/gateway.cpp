@@ -30,7 +30,7 @@ class Gateway {
         request_rules_(node_, rules_, supervisor_.shards()),
         trace_api_(node_),
         tunnels_(node_.loop(), node_.mesh(), node_.config(), directories.state),
-        restarts_(node_, supervisor_, tunnels_, program, std::move(legacy)),
+        restarts_(node_, supervisor_, tunnels_, rules_, program, std::move(legacy)),
         farewell_(node_.loop(), [this](Instant) { say_farewell(); }) {
     supervisor_.shards().on_start([this](ipc::ShardId shard) {
       const UniqueFd spent_cookies = tunnels_.spent_cookies(shard.index);

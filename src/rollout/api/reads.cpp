@@ -155,10 +155,12 @@ Json describe_progress(const Leader& leader, const node::Node& node) {
 
 void get_version(const node::Node& node, const Call& call) {
   const Version awaited{call.parameters.number("acknowledged", 0, UINT64_MAX)};
-  call.leader.await_acknowledgement(awaited, call.parameters.patience(),
-                                    [&node, &leader = call.leader, respond = call.respond] {
-                                      respond(Response::json(describe_progress(leader, node)));
-                                    });
+  call.leader.await_acknowledgement(
+      awaited, call.parameters.patience(), [&node, &leader = call.leader, respond = call.respond, awaited] {
+        if (leader.editor().history().was_discarded(awaited))
+          return respond(Response::error(409, "a restore discarded that write, and no site enforced it"));
+        respond(Response::json(describe_progress(leader, node)));
+      });
 }
 
 /// `first_stage` is what the filter makes of the headers alone. No rule can undo a drop there.
