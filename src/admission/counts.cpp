@@ -22,11 +22,14 @@ size_t find_or_add(std::span<std::atomic<std::uint64_t>> table, std::uint64_t ha
 
 }  // namespace
 
+std::uint64_t Counts::hash_of(size_t whole, std::uint64_t holder) const {
+  const std::uint64_t hash = (holder ^ seed) * kOddMultiplier + whole;
+  return (hash ^ hash >> 32) * kOddMultiplier;
+}
+
 Counts::Gauge Counts::part_of(Gauge whole, std::uint64_t holder) const {
-  const size_t table = whole < kUnread ? whole : kUnread + (whole - kFirstOfServices) % 3;
-  std::uint64_t hash = (holder ^ seed) * kOddMultiplier + whole;
-  hash = (hash ^ hash >> 32) * kOddMultiplier;
-  return kFirstOfHolders + (table << kHolderBits) + (hash >> (64 - kHolderBits));
+  const size_t table = whole < kUnread ? whole : kUnread + (whole - kFirstOfServices) % kOfEachService;
+  return kFirstOfHolders + (table << kHolderBits) + (hash_of(whole, holder) >> (64 - kHolderBits));
 }
 
 size_t Counts::number_of(std::string_view service) {

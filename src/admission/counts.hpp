@@ -54,12 +54,14 @@ class Counts {
   static constexpr Gauge kUnread = 4;
   static constexpr Gauge kWaiting = 5;
   static constexpr Gauge waiting_with(Weight weight) { return kWaiting + 1 + weight; }
-  static constexpr Gauge in_flight_for(size_t service) { return kFirstOfServices + 3 * service; }
+  static constexpr Gauge in_flight_for(size_t service) { return kFirstOfServices + kOfEachService * service; }
   static constexpr Gauge unread_for(size_t service) { return in_flight_for(service) + 1; }
   static constexpr Gauge unread_lasting_for(size_t service) { return in_flight_for(service) + 2; }
+  static constexpr Gauge held_back_for(size_t service) { return in_flight_for(service) + 3; }
   /// The part of a gauge that one source or route holds. It includes any others with the same hash, which
   /// outsiders cannot work out.
   [[nodiscard]] Gauge part_of(Gauge whole, std::uint64_t holder) const;
+  [[nodiscard]] std::uint64_t hash_of(size_t whole, std::uint64_t holder) const;
 
   /// The supervisor writes it. It lowers it before it looks at what is held, and a shard takes a permit
   /// before it looks at this, so one of the two always sees the other.
@@ -68,6 +70,8 @@ class Counts {
     std::atomic<int> permits;  ///< With those that it has borrowed. It holds only `until` then.
     std::atomic<Instant> until;
     std::atomic<int> on_record;  ///< The most unread: see UnreadBound. 0 if no record is kept.
+    std::atomic<int> home;  ///< As in Share, like the next.
+    std::atomic<int> inherited;
   };
 
   /// From the supervisor's admission::Lease, and in the same order with the shards as Limit.
@@ -97,12 +101,20 @@ class Counts {
     }
   };
 
+  /// The gateway's part of one of a service's limits, from a Division.
+  struct Part {
+    std::atomic<int> home;  ///< The most while the supervisor is silent. 0 for no limit.
+    std::atomic<int> usable;
+  };
+
   /// How a service stands to its own limits.
   struct Service {
-    Bucket granted;  ///< At `max_rps`, like the next.
-    Bucket asked;
+    Part rate;
+    Part in_flight;
+    Bucket asked;  ///< At `max_rps`.
     Bucket surplus;
     std::atomic<Instant> flooded_until;
+    PermitPool granted;  ///< The places in `rate`.
   };
 
   /// What one shard has sent to one application. Only that shard writes it while it lives.
@@ -157,13 +169,15 @@ class Counts {
   PermitPool pool;
   std::atomic<Instant> paced_until;
   Bucket detours;
+  std::array<std::atomic<std::uint64_t>, 4093> notices;  ///< For Lines.
   std::array<Service, kServices> services;
   std::array<Counters, kSupervisorsShard + 1> counters;
   std::array<std::array<Sent, kApplications>, kSupervisorsShard + 1> sent;
 
  private:
   static constexpr Gauge kFirstOfServices = kWaiting + 1 + kWeights;
-  static constexpr Gauge kFirstOfHolders = kFirstOfServices + 3 * kServices;
+  static constexpr size_t kOfEachService = 4;
+  static constexpr Gauge kFirstOfHolders = kFirstOfServices + kOfEachService * kServices;
   static constexpr int kHolderBits = 12;
   /// One for each gauge below kUnread, one for all in_flight_for(), and one for all unread_for().
   static constexpr size_t kHolderTables = kUnread + 2;

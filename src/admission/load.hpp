@@ -14,6 +14,12 @@ constexpr double kFullLoad = 0.97;
 /// Above this share of the sockets or flow entries, a source that holds many gets no more.
 constexpr double kVeryCrowded = 0.96;
 
+/// How many requests should wait under excess demand, so that no lull leaves a permit unused: two deviations
+/// of a second's arrivals, and a little for demand that is falling.
+inline double reserve_for(double permits) {
+  return std::max(2 * std::sqrt(permits) + permits / 10, std::min(8.0, permits));
+}
+
 struct Load {
   double home = 0;
   Demand demand;

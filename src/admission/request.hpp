@@ -50,6 +50,7 @@ struct Request {
   bool is_from_bot = false;       ///< By its source's behaviour or by its traits. Only reports go by it.
   bool loses_connection = false;  ///< After its answer.
   Instant probed_until{};         ///< As in SourceEntry.
+  Instant granted{};  ///< From its Decision, for settling its permit.
 
   /// Whether it counts towards its source's and its traits' use. A guest has counted at its home.
   [[nodiscard]] bool is_weighed() const { return !guest && !exempt; }
@@ -79,6 +80,7 @@ struct Decision {
   bool is_from_bot = false;  ///< As in Request.
   bool lacks_room = false;   ///< For a stream and those behind it to go without a wait.
   Instant not_before{};      ///< A refusal by Shard::screen() is delayed until then.
+  Instant granted{};
 
   [[nodiscard]] bool is_refusal() const { return kind > Kind::detour; }
 };

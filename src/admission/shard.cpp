@@ -37,11 +37,8 @@ Duration bunch_for(int permits, double most_permits = HUGE_VAL) {
 /// Where lighter requests alone would fill the mesh, a heavier one runs only below this share of the permits.
 constexpr double kLull = 0.75;
 
-constexpr Duration kLookAgain = 10ms;
 /// Longer than a thousandth of the longest wait.
 using Round = std::chrono::duration<Duration::rep, std::ratio<2, 1000>>;
-
-constexpr double kUploadShare = 0.25;  // of the permits
 
 bool is_from_regular(const Request& request) {
   return request.exempt || request.standing >= Standing::regular;
@@ -58,25 +55,16 @@ Weight demand_weight(const Request& request, Weight weight) {
 
 }  // namespace
 
-double reserve_for(double permits) {
-  return std::max(2 * std::sqrt(permits) + permits / 10, std::min(8.0, permits));
-}
-
 Shard::Shard(ShardIndex index, Counts& counts, const Histories& histories, std::uint64_t seed)
     : index_(index),
       counts_(counts),
       weigher_(histories),
       random_(seed),
-      unread_(index, counts),
+      limits_(index, counts, allowance_),
       queue_(index, counts),
       overdue_(index, counts),
+      held_back_(index, counts, limits_),
       counters_(counts.counters[index]) {}
-
-const Allowance::Service& Shard::terms(size_t service) const {
-  static const Allowance::Service unknown;
-  const auto found = allowance_.services.find(service);
-  return found == allowance_.services.end() ? unknown : found->second;
-}
 
 size_t Shard::hosts() const {
   size_t fewest = allowance_.services.empty() ? 0 : SIZE_MAX;
@@ -125,10 +113,11 @@ bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
 bool Shard::watch_for_flood(const Request& request, Instant now) {
   const size_t service = request.service;
   if (allowance_.services.size() < 2) return false;
-  const Allowance::Service& limits = terms(service);
+  const Portion& rate = terms(service).rate;
   Counts::Service& state = counts_.services[service];
-  const bool is_surplus = (limits.max_rps > 0 && !state.asked.take(1, 0, limits.max_rps, now)) ||
-                          counts_[Counts::in_flight_for(service)] >= places_for(request);
+  const bool is_surplus = (rate.whole > 0 && !state.asked.take(1, 0, rate.usable + rate.spare, now)) ||
+                          counts_[Counts::in_flight_for(service)] >= limits_.places_for(request, now) ||
+ (terms(service).in_flight.whole > 0 && limits_.row(Limit::in_flight, request, now).is_reached);
   if (is_surplus && !state.surplus.take(1, 0, (1 - kBusyLoad) * counts_.limit.own, now))
     state.flooded_until = now + kLongWait;
   return now < state.flooded_until.load();
@@ -166,11 +155,11 @@ Decision Shard::screen(Request request, Duration lag, Instant now, const TraitTe
     // A flood of one service is kept out of the demand, so it fills the gateway without filling the cap.
     decision = refuse(request, weight, relief.close ? Kind::busy : Kind::over_cap,
                       request.is_in_flood || is_cap_full(request, weight));
-  } else if (const auto reason = obstacle(request, false)) {
-    decision = bar(request, weight, *reason);
-  } else if (terms(request.service).max_rps > 0 &&
-             !counts_.services[request.service].granted.has_some(weight, now)) {
-    decision = bar(request, weight, past_rate(request, weight));
+  } else if (lacks_application(request)) {
+    decision = bar(request, weight, Kind::no_application);
+  } else if (const auto limit = held_back_.obstacle(request, weight, now);
+             limit && gives_up_at(*limit, request, weight)) {
+    decision = bar(request, weight, limit->refusal);
   } else if (const auto refusal = reason_to_turn_away(request, weight, now)) {
     decision = turn_away(request, weight, *refusal);
   }
@@ -203,13 +192,13 @@ void Shard::request(Request request, Decision screened, OnDecision on_decision, 
   }
   const Weight weight = screened.weight;
   if (counts_[Counts::waiting_with(weight)] == 0 && turn_of(weight, now) <= now) {
-    if (unread_.hold_back(request))
-      return hold_back({request, weight, screened.deadline, now, std::move(on_decision)}, now);
+    if (const auto limit = held_back_.obstacle(request, weight, now))
+      return hold_back(*limit, {request, weight, screened.deadline, now, std::move(on_decision)}, now);
     if (try_take_permit(request, weight, now)) return on_decision(grant(request, weight, now));
   }
   // While nobody gets a permit its service's limit is not reached, and a whole flood would join the queue.
-  if (request.is_in_flood && counts_.waiting_below(weight + 1) >= reserve_for(counts_.permits(now)))
-    return on_decision(turn_away(request, weight, past_rate(request, weight), true));
+  if (request.is_in_flood && !request.exempt && counts_.waiting_below(weight + 1) >= reserve_for(counts_.permits(now)))
+    return on_decision(turn_away(request, weight, Kind::over_cap, true));
   ++counters_.waited;
   if (screened.deadline <= now && !is_excess(request, weight)) {
     overdue_.push({request, 0, now + kLongWait, now, std::move(on_decision)});
@@ -248,7 +237,7 @@ Instant Shard::turn_of(Weight weight, Instant now) const {
 
 void Shard::take_permit(const Request& request) {
   counts_.pool.take();
-  unread_.count(request, 1);
+  limits_.count_unread(request, 1);
 }
 
 // Borrowed permits never raise the number unread, so a shard that freezes in mid-send, and wakes after the
@@ -264,36 +253,19 @@ bool Shard::try_take_permit(const Request& request, Weight weight, Instant now) 
 
 void Shard::mark_read(const Request& request, Instant now) {
   counts_.lease.note_time(now);
-  unread_.count(request, -1);
+  limits_.count_unread(request, -1);
+  limits_.note_arrival(request, now);
   counts_.pool.cool(now);
 }
 
 void Shard::return_unused(const Request& request) {
-  unread_.count(request, -1);
+  limits_.count_unread(request, -1);
   counts_.pool.give_back();
 }
 
-double Shard::places_for(const Request& request) const {
-  return terms(request.service).max_in_flight * (request.kind == Request::Kind::brief ? 1 : kLastingShare);
-}
-
-std::optional<Kind> Shard::obstacle(const Request& request, bool has_permit) const {
-  if (unread_.of_service(request.service) - (has_permit ? 1 : 0) > unread_.most_for_a_service() ||
-      request.found_no_application ||
-      (!terms(request.service).healthy && request.may_detour && !terms(request.service).detours.empty()))
-    return Kind::no_application;
-  if (!counts_.has_room(Counts::in_flight_for(request.service), request.source.value, places_for(request),
-                        has_permit))
-    return Kind::busy;
-  if (request.kind == Request::Kind::upload &&
-      !counts_.has_room(Counts::kUploads, request.source.value,
-                        std::max(kUploadShare * counts_.limit.own, 1.0), has_permit))
-    return Kind::busy;
-  return std::nullopt;
-}
-
-Kind Shard::past_rate(const Request& request, Weight weight) const {
-  return find_detour(request, weight, 0) ? Kind::detour : Kind::over_cap;
+bool Shard::lacks_application(const Request& request) const {
+  const Allowance::Service& service = terms(request.service);
+  return request.found_no_application || (!service.healthy && request.may_detour && !service.detours.empty());
 }
 
 bool Shard::is_excess(const Request& request, Weight weight) const {
@@ -377,45 +349,35 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   };
   if (const auto host = choose(service.detours)) return host;
   // Siblings lend their permits, but only they can have more unread.
-  const bool needs_sibling = unread_.are_reached(request) && service.healthy && !request.found_no_application;
+  const bool needs_sibling = limits_.needs_sibling(request) && service.healthy && !request.found_no_application;
   return needs_sibling ? choose(service.siblings) : std::nullopt;
 }
 
-void Shard::hold_back(Queue::Waiter waiter, Instant now) {
-  const Request& request = waiter.request;
-  if (waiter.deadline - now > kDetourTime && find_detour(request, waiter.weight, 0))
-    return waiter.on_decision(turn_away(request, waiter.weight, Kind::busy, true));
-  if (waiter.deadline <= waiter.since && !is_excess(request, waiter.weight))
-    waiter.deadline = now + kLongWait;
-  Line line(request.service, std::nullopt);
-  if (unread_.is_route_full(request)) line.second = request.route;
-  if (unread_.is_one_upload_too_many(request)) line.second = request.source.value;
-  Queue::insert(held_back_[line], std::move(waiter));
-  count_held_back(1);
+bool Shard::gives_up_at(const Limits::Row& limit, const Request& request, Weight weight) const {
+  return !held_back_.is_worth_joining(limit, request, weight) || find_detour(request, weight, 0);
 }
 
-void Shard::count_held_back(int change) {
-  held_back_count_ += change;
-  counts_.add(index_, Counts::kWaiting, change);
+void Shard::hold_back(const Limits::Row& limit, Queue::Waiter waiter, Instant now) {
+  Request& request = waiter.request;
+  request.spent = std::max(request.spent, kLongWait - (waiter.deadline - now));
+  if (gives_up_at(limit, request, waiter.weight))
+    return waiter.on_decision(bar(request, waiter.weight, limit.refusal));
+  if (waiter.deadline <= waiter.since && !is_excess(request, waiter.weight))
+    waiter.deadline = now + kLongWait;
+  held_back_.push(limit.line, std::move(waiter), now);
 }
 
 Decision Shard::grant(Request request, Weight weight, Instant now) {
-  count_in_flight(request, 1);  // before it looks, so that of two shards one sees the other
-  std::optional<Kind> refusal = obstacle(request, true);
-  const double max_rps = terms(request.service).max_rps;
-  if (!refusal && max_rps > 0 && !counts_.services[request.service].granted.take(1, weight, max_rps, now))
-    refusal = past_rate(request, weight);
-  if (refusal) {
-    count_in_flight(request, -1);
+  if (const bool lacks = lacks_application(request); lacks || !limits_.try_enter(request, now)) {
     return_unused(request);
-    return bar(request, weight, *refusal);
+    return bar(request, weight, lacks ? Kind::no_application : Kind::busy);
   }
   const Duration pace = from_seconds(1 / (kPace * std::max(counts_.permits(now), 1)));
   counts_.paced_until =
       std::min(std::max(counts_.paced_until.load(), now) + pace, now + 3 * bunch_for(counts_.permits(now)));
   if (std::exchange(request.is_in_flood, false)) count_demand(request, weight, 1);
   ++counters_.granted;
-  return {.weight = weight, .move_client = !request.guest && count_served(request, weight)};
+  return {.weight = weight, .move_client = !request.guest && count_served(request, weight), .granted = now};
 }
 
 bool Shard::count_served(const Request& request, Weight weight) {
@@ -427,7 +389,7 @@ bool Shard::count_served(const Request& request, Weight weight) {
 
 Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal, bool is_barred) {
   const auto gateway =
-      refusal == Kind::over_cap ? std::nullopt : find_detour(request, weight, random_.uniform());
+      refusal == Kind::over_cap && !is_barred ? std::nullopt : find_detour(request, weight, random_.uniform());
   if (!gateway) {
     ++counters_.refused;
     Decision decision = refuse(request, weight, refusal, !is_barred && is_cap_full(request, weight));
@@ -457,11 +419,11 @@ Decision Shard::refuse(const Request& request, Weight weight, Kind refusal, bool
   return {refusal, weight};
 }
 
-void Shard::count_in_flight(const Request& request, int change) {
-  counts_.add(index_, Counts::in_flight_for(request.service), request.source.value, change);
+void Shard::mark_answered(Request& request) {
   if (request.kind != Request::Kind::upload) return;
-  counts_.add(index_, Counts::kUploads, request.source.value, change);
-  if (!request.is_uploaded) counts_.add(index_, Counts::kUnfinishedUploads, request.source.value, change);
+  mark_uploaded(request);
+  counts_.add(index_, Counts::kUploads, request.source.value, -1);
+  request.kind = Request::Kind::lasting;
 }
 
 void Shard::mark_uploaded(Request& request) {
@@ -475,7 +437,7 @@ void Shard::count_rejected(Request request, const Decision& screened) {
 }
 
 void Shard::finish(const Request& request) {
-  count_in_flight(request, -1);
+  limits_.count_in_flight(request, -1);
 }
 
 // The lightest go first. But a request that fits the mesh must not be refused for standing in the wrong
@@ -493,9 +455,11 @@ Shard::Turn Shard::next_turn(Instant now) const {
   return {weight, weight, weight >= terms(queue_.front(weight).request.service).excess_from};
 }
 
-Instant Shard::turn_of_held_back(const Queue::Waiter& waiter, Instant now) const {
-  const Instant turn = unread_.leave_enough(waiter.request) ? turn_of(waiter.weight, now) : Instant::max();
-  return std::min({turn, deadline(waiter, now), waiter.since + kLongWait});
+Lines::Due Shard::turn_of_held_back(const Instant& now) const {
+  return [this, &now](const Queue::Waiter& waiter, bool may_pass) {
+    const Instant turn = may_pass ? turn_of(waiter.weight, now) : Instant::max();
+    return std::min({turn, deadline(waiter, now), waiter.since + kLongWait});
+  };
 }
 
 bool Shard::serve_one(Instant now) {
@@ -505,13 +469,13 @@ bool Shard::serve_one(Instant now) {
 
 bool Shard::serve_overdue(Instant now) {
   if (overdue_.size() == 0) return false;
-  const bool is_held_back = turn_of(0, now) != Instant::max() && unread_.hold_back(overdue_.front(0).request);
-  const bool has_permit = !is_held_back && try_take_permit(overdue_.front(0).request, 0, now);
-  if (!is_held_back && !has_permit && now < overdue_.front(0).deadline) return false;
+  const auto limit = turn_of(0, now) == Instant::max() ? std::nullopt : held_back_.obstacle(overdue_.front(0).request, 0, now);
+  const bool has_permit = !limit && try_take_permit(overdue_.front(0).request, 0, now);
+  if (!limit && !has_permit && now < overdue_.front(0).deadline) return false;
   Queue::Waiter waiter = overdue_.pop(0);
   waiter.request.spent = kLongWait;
-  if (is_held_back) {
-    hold_back(std::move(waiter), now);
+  if (limit) {
+    hold_back(*limit, std::move(waiter), now);
   } else {
     waiter.on_decision(has_permit ? grant(waiter.request, 0, now)
                                   : turn_away(waiter.request, 0, Kind::over_cap));
@@ -520,31 +484,30 @@ bool Shard::serve_overdue(Instant now) {
 }
 
 bool Shard::serve_held_back(Instant now) {
-  for (auto line = held_back_.begin(); line != held_back_.end(); ++line) {
-    const Queue::Waiter& first = line->second.front();
-    if (turn_of_held_back(first, now) > now) continue;
-    const bool may_go = unread_.leave_enough(first.request) && turn_of(first.weight, now) <= now &&
-                        try_take_permit(first.request, first.weight, now);
-    // Another shard may have been quicker.
-    if (!may_go && now < std::min(deadline(first, now), first.since + kLongWait)) continue;
-    Queue::Waiter waiter = std::move(line->second.front());
-    line->second.pop_front();
-    if (line->second.empty()) held_back_.erase(line);
-    count_held_back(-1);
-    waiter.request.spent = kLongWait - (waiter.deadline - now);
-    waiter.on_decision(may_go ? grant(waiter.request, waiter.weight, now)
-                              : bar(waiter.request, waiter.weight, Kind::busy));
-    return true;
+  std::optional<Queue::Waiter> waiter = held_back_.pop(turn_of_held_back(now), now);
+  if (!waiter) return false;
+  Request& request = waiter->request;
+  const Weight weight = waiter->weight;
+  const auto limit = held_back_.obstacle(request, weight, now);
+  if (!limit && turn_of(weight, now) <= now && try_take_permit(request, weight, now)) {
+    waiter->on_decision(grant(request, weight, now));
+  } else if (now >= turn_of_held_back(now)(*waiter, false)) {
+    request.spent = kLongWait - (waiter->deadline - now);
+    waiter->on_decision(bar(request, weight, limit ? limit->refusal : Kind::busy));
+  } else if (limit) {
+    held_back_.push(limit->line, std::move(*waiter), now);
+  } else {
+    queue_.push(std::move(*waiter));  // another shard was quicker
   }
-  return false;
+  return true;
 }
 
 bool Shard::serve_queue(Instant now) {
   if (queue_.size() == 0) return false;
   if (const auto [weight, rank, newest] = next_turn(now); turn_of(rank, now) <= now) {
     const Request& request = (newest ? queue_.back(weight) : queue_.front(weight)).request;
-    if (unread_.hold_back(request)) {
-      hold_back(queue_.pop(weight, newest), now);
+    if (const auto limit = held_back_.obstacle(request, weight, now)) {
+      hold_back(*limit, queue_.pop(weight, newest), now);
       return true;
     }
     if (try_take_permit(request, rank, now)) {
@@ -571,9 +534,8 @@ bool Shard::serve_queue(Instant now) {
 
 std::optional<Instant> Shard::next_wake(Instant now) const {
   if (waiting() == 0) return std::nullopt;
-  Instant wake = held_back_.empty() ? Instant::max() : now + kLookAgain;
-  for (const auto& [route, line] : held_back_) wake = std::min(wake, turn_of_held_back(line.front(), now));
-  if (waiting() == held_back_count_) return wake;
+  const Instant wake = held_back_.next_due(turn_of_held_back(now), now);
+  if (waiting() == held_back_.size()) return wake;
   Instant earliest = overdue_.size() > 0 ? overdue_.front(0).deadline : Instant::max();
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
     earliest = std::min(earliest, deadline(queue_.front(weight), now));
@@ -594,7 +556,6 @@ std::optional<Summary> Shard::allow(Allowance allowance, Instant now) {
   counts_.pool.advance(now);
   allowance_ = std::move(allowance);
   paced_from_ = std::min(kHeavy, allowance_.excess_from());
-  unread_.set_services(allowance_.services.size());
   strain_.tick(kTickPeriod, connections_.size());
   Summary summary = std::exchange(summary_, {});
   summary.opening = strain_.opening();

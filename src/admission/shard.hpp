@@ -4,17 +4,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "admission/cap/unread_limits.hpp"
 #include "admission/fairness/weigher.hpp"
+#include "admission/limits/lines.hpp"
 #include "admission/queue.hpp"
 #include "admission/strain.hpp"
 #include "admission/summary.hpp"
 
 namespace seawall::admission {
-
-/// How many requests should wait under excess demand, so that no lull leaves a permit unused: two deviations
-/// of a second's arrivals, and a little for demand that is falling.
-double reserve_for(double permits);
 
 class Shard {
  public:
@@ -49,10 +45,12 @@ class Shard {
   void return_unused(const Request& request);
   /// An upload's body has been passed on whole.
   void mark_uploaded(Request& request);
+  /// Its answer has begun. It may go on sending, but holds no permit, and so is no longer an upload.
+  void mark_answered(Request& request);
   /// The application has answered it with a 4xx status, here or on a detour.
   void count_rejected(Request request, const Decision& screened);
   /// Counts as in flight what an earlier process let in.
-  void occupy(const Request& request) { count_in_flight(request, 1); }
+  void occupy(const Request& request) { limits_.count_in_flight(request, 1); }
   /// It is no longer in flight.
   void finish(const Request& request);
 
@@ -75,18 +73,14 @@ class Shard {
   std::optional<Summary> allow(Allowance allowance, Instant now);
 
   [[nodiscard]] const Counters& counters() const { return counters_; }
-  [[nodiscard]] size_t waiting() const { return queue_.size() + overdue_.size() + held_back_count_; }
+  [[nodiscard]] size_t waiting() const { return queue_.size() + overdue_.size() + held_back_.size(); }
 
  private:
-  /// A service, and one of its routes or sources or none.
-  using Line = std::pair<size_t, std::optional<std::uint64_t>>;
-
-  [[nodiscard]] const Allowance::Service& terms(size_t service) const;
+  [[nodiscard]] const Allowance::Service& terms(size_t service) const { return allowance_.terms(service); }
   /// Notes a request. True if far more is being asked of its service than the service's own limits allow.
   bool watch_for_flood(const Request& request, Instant now);
   /// One that is part of such a flood counts only once it has a permit.
   void count_demand(const Request& request, Weight weight, int change);
-  [[nodiscard]] double places_for(const Request& request) const;
 
   /// The free permits that a request of this weight must leave to others.
   [[nodiscard]] int spared_by(Weight weight) const;
@@ -99,11 +93,7 @@ class Shard {
   };
   /// Needs a waiter.
   [[nodiscard]] Turn next_turn(Instant now) const;
-  /// What keeps a request from running here, even with a permit. One that has its permit has its place too.
-  [[nodiscard]] std::optional<Decision::Kind> obstacle(const Request& request, bool has_permit) const;
-  /// The reason for turning one away that is past its service's `max_rps`.
-  [[nodiscard]] Decision::Kind past_rate(const Request& request, Weight weight) const;
-  void count_in_flight(const Request& request, int change);
+  [[nodiscard]] bool lacks_application(const Request& request) const;
   [[nodiscard]] bool is_excess(const Request& request, Weight weight) const;
   [[nodiscard]] bool lacks_room_for_streams(const Request& request, Weight weight, Instant now) const;
   /// Whether it passes the other light requests, while those are too many.
@@ -118,11 +108,12 @@ class Shard {
   [[nodiscard]] Instant deadline(const Queue::Waiter& waiter, Instant now) const;
   [[nodiscard]] std::optional<NodeId> find_detour(const Request& request, Weight weight, double draw) const;
 
-  /// For a waiter whose turn it is, and that the UnreadLimits hold back.
-  void hold_back(Queue::Waiter waiter, Instant now);
-  void count_held_back(int change);
-  /// When it is served or turned away.
-  [[nodiscard]] Instant turn_of_held_back(const Queue::Waiter& waiter, Instant now) const;
+  /// Whether it should be turned away, and not wait for that limit.
+  [[nodiscard]] bool gives_up_at(const Limits::Row& limit, const Request& request, Weight weight) const;
+  /// For a waiter whose turn it is, and that a limit stops.
+  void hold_back(const Limits::Row& limit, Queue::Waiter waiter, Instant now);
+  /// When one is served or turned away. `now` must outlive it.
+  [[nodiscard]] Lines::Due turn_of_held_back(const Instant& now) const;
   bool serve_overdue(Instant now);
   bool serve_held_back(Instant now);
   bool serve_queue(Instant now);
@@ -133,7 +124,7 @@ class Shard {
   Decision grant(Request request, Weight weight, Instant now);
   /// Adds to its histories. True if its client should move.
   bool count_served(const Request& request, Weight weight);
-  /// A detour if there is one, unless the reason is `over_cap`. Otherwise that refusal.
+  /// A detour if there is one, unless it is the cap that refuses. Otherwise that refusal.
   Decision turn_away(const Request& request, Weight weight, Decision::Kind refusal, bool is_barred = false);
   /// The same, for one that a limit of its own service, route or source keeps from having a permit.
   Decision bar(const Request& request, Weight weight, Decision::Kind refusal);
@@ -148,15 +139,12 @@ class Shard {
   Random random_;
   Allowance allowance_;
   Weight paced_from_ = kHeavy;
-  UnreadLimits unread_;
+  Limits limits_;
   Queue queue_;
   /// Those that fit the mesh, and whose time was up before they could ask for a permit. They go first,
   /// as do those of goes_first().
   Queue overdue_;
-  /// Those that had their turn, and would not leave enough permits. A route that is full has a line of its
-  /// own, and so has a source with too many uploads.
-  std::map<Line, std::deque<Queue::Waiter>> held_back_;
-  size_t held_back_count_ = 0;
+  Lines held_back_;
   absl::flat_hash_map<std::uint64_t, SourceId> connections_;
   Strain strain_;
 

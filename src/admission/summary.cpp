@@ -18,7 +18,7 @@ void visit(auto& each, Is<Summary::TraitText> auto& named) {
 }
 
 void visit(auto& each, Is<Allowance::Service> auto& service) {
-  each(service.healthy, service.excess_from, service.max_in_flight, service.max_rps,
+  each(service.healthy, service.excess_from, service.places, service.in_flight, service.rate,
        service.most_detours_per_s, service.detours, service.siblings);
 }
 
@@ -99,6 +99,12 @@ std::optional<Message> from_bytes(ByteView bytes) {
 }
 
 }  // namespace
+
+const Allowance::Service& Allowance::terms(size_t service) const {
+  static const Service unknown;
+  const auto found = services.find(service);
+  return found == services.end() ? unknown : found->second;
+}
 
 Weight Allowance::excess_from() const {
   std::optional<Weight> weight;

@@ -58,13 +58,23 @@ struct Detour {
   }
 };
 
+/// How a gateway stands to one of a service's limits, which are for its whole origin.
+struct Portion {
+  int whole = 0;  ///< 0 for no limit.
+  int usable = 0;
+  int spare = 0;  ///< Further places that its siblings would give it.
+  int held_elsewhere = 0;
+  bool is_full = false;
+};
+
 struct Allowance {
   struct Service {
     bool healthy = true;
     /// Demand from this weight up does not fit into the origins that have the service.
     Weight excess_from = kFlooder;
-    double max_in_flight = HUGE_VAL;
-    double max_rps = 0;  ///< 0 for no limit.
+    double places = HUGE_VAL;  ///< The requests in flight that it has descriptors and ports for.
+    Portion in_flight;
+    Portion rate;
     double most_detours_per_s = 0;
     std::vector<Detour> detours;
     /// Gateways at this origin, for what a loan cannot make room for.
@@ -87,6 +97,7 @@ struct Allowance {
   bool is_short = false;               ///< Of room of any kind. Only then do traits weigh.
   std::vector<TraitValue> unnamed;     ///< The supervisor would like their texts.
 
+  [[nodiscard]] const Service& terms(size_t service) const;
   /// Demand from this weight up fits for none of the services that are healthy here.
   [[nodiscard]] Weight excess_from() const;
 };

@@ -1,5 +1,7 @@
 #include "admission/supervisor.hpp"
 
+#include <fmt/format.h>
+
 #include "admission/shard.hpp"
 
 namespace seawall::admission {
@@ -62,23 +64,37 @@ Supervisor::Supervisor(NodeId self, const config::MeshConfig& config, Counts& co
 }
 
 void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
-  peers_.clear();
+  const std::map<NodeId, Peer> known = std::exchange(peers_, {});
   for (size_t index = 0; index < config.origins.size(); ++index) {
     for (const config::Gateway& gateway : config.origins[index].gateways) {
       (gateway.id == self_ ? origin_ : peers_[gateway.id].origin) = index;
     }
   }
+  // Or it would take its even part of each limit, whatever its siblings hold.
+  for (auto& [id, peer] : peers_) {
+    const auto old = known.find(id);
+    if (old == known.end()) continue;
+    peer.report = old->second.report;
+    peer.heard = old->second.heard;
+  }
   const config::Origin& origin = config.origins[origin_];
   share_.set_home(home_share(origin, self_), now);
-  services_.clear();
+  const std::vector<Service> before = std::exchange(services_, {});
   for (const config::Service& declared : config.services) {
     Service& service = services_.emplace_back(stable_hash(declared.name), counts_.number_of(declared.name));
+    service.is_passthrough = declared.protocol == config::Protocol::tcp;
     const auto settings = config.gateway.services.find(declared.name);
     if (settings == config.gateway.services.end()) continue;
-    const auto gateways = static_cast<double>(origin.gateways.size());
-    if (settings->second.max_in_flight > 0)
-      service.max_in_flight = part_of(settings->second.max_in_flight, origin, self_);
-    service.max_rps = settings->second.max_rps / gateways;
+    const auto old = std::ranges::find(before, service.hash, &Service::hash);
+    const auto set = [&](OwnLimit Service::* which, std::string_view kind, std::uint32_t whole) {
+      OwnLimit& limit = service.*which;
+      limit.key = stable_hash(fmt::format("{} {} {}", declared.name, kind, whole));
+      limit.whole = static_cast<int>(whole);
+      limit.home = static_cast<int>(std::max(part_of(whole, origin, self_), 1U));
+      if (old != before.end() && ((*old).*which).key == limit.key) limit.division = ((*old).*which).division;
+    };
+    set(&Service::in_flight, "in flight", settings->second.max_in_flight);
+    set(&Service::rate, "rate", settings->second.max_rps);
   }
   max_connections_ = config.gateway.max_connections;
   max_flows_ = config.filter.flows;
@@ -228,8 +244,57 @@ bool Supervisor::is_healthy(size_t service) const {
 }
 
 double Supervisor::places_for(size_t service) const {
-  return std::min(services_[service].max_in_flight,
-                  service < conditions_.places.size() ? conditions_.places[service] : HUGE_VAL);
+  return service < conditions_.places.size() ? conditions_.places[service] : HUGE_VAL;
+}
+
+// A silent sibling's part is free once its share of the cap has been inherited.
+void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function<int()>& held, int waiting,
+                        Instant now) {
+  std::vector<Division::Sibling> siblings;
+  size_t place = 0;
+  for (const auto& [id, peer] : peers_) {
+    if (limit.whole == 0 || peer.origin != origin_ || (!peer.is_heard(now) && share_.inherited() > 0)) continue;
+    const auto claim = peer.report.claims().find(limit.key);
+    const bool is_known = peer.is_heard(now) && claim != peer.report.claims().end();
+    siblings.push_back({is_known ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns()))});
+    place += id < self_ ? 1 : 0;
+  }
+  limit.portion = limit.division.update({limit.whole, limit.home, siblings, place}, part, held, waiting, now);
+}
+
+void Supervisor::divide_limits(Instant now) {
+  for (Service& service : services_) {
+    Counts::Service& shared = counts_.services[service.number];
+    const int waiting = counts_[Counts::held_back_for(service.number)];
+    if (service.rate.whole > 0) shared.granted.advance(now);
+    divide(service.rate, shared.rate, [&] { return shared.granted.held(); }, waiting, now);
+    divide(service.in_flight, shared.in_flight, [&] { return counts_[Counts::in_flight_for(service.number)]; }, waiting, now);
+  }
+}
+
+void Supervisor::add_claims(Report& report) const {
+  for (const Service& service : services_) {
+    for (const OwnLimit* limit : {&service.rate, &service.in_flight}) {
+      if (limit->whole > 0) (*report.mutable_claims())[limit->key] = limit->division.claim();
+    }
+  }
+}
+
+bool Supervisor::has_places(size_t service) const {
+  const Service& own = services_[service];
+  const Portion& portion = own.in_flight.portion;
+  const int in_flight = counts_[Counts::in_flight_for(own.number)];
+  if (own.is_passthrough) return !portion.is_full && !own.rate.portion.is_full && in_flight < places_for(service);
+  return in_flight < kBusyLoad * std::min(places_for(service), portion.whole > 0 ? portion.usable + portion.spare : HUGE_VAL);
+}
+
+bool Supervisor::passes_on(size_t service) const {
+  return services_[service].is_passthrough && !has_places(service) &&
+         std::ranges::any_of(peers_, [&](const auto& entry) {
+           const Peer& peer = entry.second;
+           return peer.is_live(last_tick_) && !peer.report.withdrawn() &&
+                  std::ranges::count(peer.report.services(), services_[service].hash) > 0 && peer.origin != origin_;
+         });
 }
 
 Report Supervisor::own_report(Instant now) {
@@ -261,7 +326,7 @@ Report Supervisor::own_report(Instant now) {
       });
   for (size_t index = 0; index < services_.size(); ++index) {
     if (conditions_.takes_guests && !lends_its_share && keeps_up && is_healthy(index) &&
-        counts_[Counts::in_flight_for(services_[index].number)] < kBusyLoad * places_for(index))
+        has_places(index))
       report.add_services(services_[index].hash);
   }
   for (; !flooders_.empty() && std::cmp_less(report.flooders_size(), kFloodersInAReport);
@@ -274,8 +339,7 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
                                          const std::map<size_t, Load>& origins, Duration elapsed,
                                          Instant now) {
   Allowance::Service terms{.healthy = is_healthy(service),
-                           .max_in_flight = places_for(service),
-                           .max_rps = services_[service].max_rps};
+                           .places = places_for(service), .in_flight = services_[service].in_flight.portion, .rate = services_[service].rate.portion};
   Load serving = terms.healthy ? origins.at(origin_) : Load();
   std::map<size_t, std::vector<NodeId>> hosts;
   for (const auto& [id, peer] : peers_) {
@@ -366,7 +430,6 @@ void Supervisor::add_loans(std::vector<std::pair<NodeId, Report>>& reports, cons
     const auto offer = static_cast<std::uint32_t>(peer.report.wants() * on_loan / asked);
     set_limit(offer - std::min(offer, share_.lent_to(id)), now);
     report.set_loan(share_.lend(id, offer, std::max(0, counts_.pool.held()), now));
-    report.set_loan_since_ns(peer.report.sent_at_ns());
   }
   // What it would lend besides, once that has cooled.
   set_limit(static_cast<std::uint32_t>(std::max(0.0, on_loan - (home - share_.own()))), now);
@@ -376,6 +439,8 @@ void Supervisor::set_limit(std::uint32_t set_aside, Instant now) {
   const Instant until = now + 2 * kTickPeriod;
   set_aside_ = set_aside = std::min(set_aside, share_.own());
   counts_.limit.own = static_cast<int>(share_.own() - set_aside);
+  counts_.limit.home = static_cast<int>(share_.home());
+  counts_.limit.inherited = static_cast<int>(share_.inherited());
   const int permits = static_cast<int>(share_.total_at(until) - set_aside);
   const int gained = permits - counts_.limit.permits.exchange(permits);
   // Borrowed permits have their own place in the second, so the pace must not hold them back.
@@ -405,6 +470,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   counts_.pool.advance(now);
   const bool sheds = since_tick_.sheds;
   const Tick tick = measure(now - std::exchange(last_tick_, now));
+  divide_limits(now);
   const Report own = own_report(now);
   std::map<size_t, Load> origins{{origin_, Load(own)}};
   for (const auto& [id, peer] : peers_) {
@@ -430,7 +496,12 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   if (short_of_connections) short_until_ = now + kShortageLasts;
 
   Orders orders{.bans = std::exchange(bans_, {}), .evictions = choose_evictions(all.connections, now)};
-  for (const auto& [id, peer] : peers_) orders.reports.emplace_back(id, own);
+  for (const auto& [id, peer] : peers_) {
+    Report& report = orders.reports.emplace_back(id, own).second;
+    if (peer.origin != origin_) continue;
+    report.set_loan_since_ns(peer.report.sent_at_ns());
+    add_claims(report);
+  }
   share_histories(orders, now);
   add_loans(orders.reports, loads, tick.elapsed, now);
   // Headroom leaves a few permits unused, so there is more of it during an attack.

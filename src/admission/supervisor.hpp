@@ -10,6 +10,7 @@
 #include "admission/fairness/gossip.hpp"
 #include "admission/fairness/sockets.hpp"
 #include "admission/fairness/trait_watch.hpp"
+#include "admission/limits/division.hpp"
 #include "admission/summary.hpp"
 
 namespace seawall::admission {
@@ -71,6 +72,8 @@ class Supervisor {
   [[nodiscard]] bool is_short_of_connections() const { return last_tick_ < filling_until_; }
   /// Whether some other gateway, at any origin, takes new clients.
   [[nodiscard]] bool has_stand_in(Instant now) const;
+  /// Whether a service's new connections should go to another origin, since they could take no detour.
+  [[nodiscard]] bool passes_on(size_t service) const;
   [[nodiscard]] const Door& door() const { return door_; }
   [[nodiscard]] const Share& share() const { return share_; }
   /// Requests a second, without those of flooders.
@@ -85,7 +88,8 @@ class Supervisor {
     std::optional<Instant> heard;
     Instant next_bequest;
 
-    [[nodiscard]] bool is_live(Instant now) const { return heard && now - *heard < 1s && report.home() > 0; }
+    [[nodiscard]] bool is_heard(Instant now) const { return heard && now - *heard < 1s; }
+    [[nodiscard]] bool is_live(Instant now) const { return is_heard(now) && report.home() > 0; }
     /// A detour to a dead host ends in doubt.
     [[nodiscard]] bool is_fresh(Instant now) const { return heard && now - *heard <= 4 * kTickPeriod; }
     [[nodiscard]] Detour as_host(NodeId id) const {
@@ -94,11 +98,21 @@ class Supervisor {
     }
   };
 
+  /// One of a service's.
+  struct OwnLimit {
+    std::uint32_t key = 0;  ///< In Report::claims.
+    int whole = 0;
+    int home = 0;
+    Division division;
+    Portion portion;
+  };
+
   struct Service {
     std::uint64_t hash = 0;
     size_t number = 0;
-    double max_in_flight = HUGE_VAL;  ///< This and the next are the gateway's part of its origin's.
-    double max_rps = 0;
+    bool is_passthrough = false;
+    OwnLimit in_flight;
+    OwnLimit rate;
     double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
   };
 
@@ -107,6 +121,11 @@ class Supervisor {
   void count_time(const Load& mesh, bool sheds, Duration elapsed);
   void share_histories(Orders& orders, Instant now);
   Tick measure(Duration elapsed);
+  void divide(OwnLimit& limit, Counts::Part& part, const std::function<int()>& held, int waiting, Instant now);
+  void divide_limits(Instant now);
+  void add_claims(Report& report) const;
+  /// Whether its own limits leave room for other origins' clients.
+  [[nodiscard]] bool has_places(size_t service) const;
   Report own_report(Instant now);
   [[nodiscard]] bool is_healthy(size_t service) const;
   [[nodiscard]] double places_for(size_t service) const;

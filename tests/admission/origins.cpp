@@ -82,6 +82,8 @@ void Origins::on_decision(size_t gateway, size_t shard, const Request& request, 
   ++(decision.is_refusal() ? tally->refused : tally->granted);
   if (decision.is_refusal()) return on_end ? time.after(0s, [=] { on_end(decision); }) : void();
   tally->late += time.now() - asked > claim_time + 500ms ? 1 : 0;
+  Request granted = request;
+  granted.granted = decision.granted;
   // The shard may be paused between the permit and the write.
   in_shard(gateway, shard, 200us, [=, this](Shard&) {
     Application& application = applications[origin_of(gateway)];
@@ -97,10 +99,10 @@ void Origins::on_decision(size_t gateway, size_t shard, const Request& request, 
     const Duration proof = says_continue ? from_seconds(random.uniform(0.008, 0.02)) : service;
     if (proof < service)
       in_shard(gateway, shard, read + proof - time.now(),
-               [=, this](Shard& asker) { asker.mark_read(request, time.now()); });
+               [=, this](Shard& asker) { asker.mark_read(granted, time.now()); });
     in_shard(gateway, shard, read + service - time.now() + 1ns, [=, this, &resting](Shard& asker) {
       resting.emplace_back(process, time.now());
-      if (proof >= service) asker.mark_read(request, time.now());
+      if (proof >= service) asker.mark_read(granted, time.now());
       asker.finish(request);
       if (on_end) on_end(decision);
     });

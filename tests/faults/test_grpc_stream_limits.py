@@ -9,7 +9,6 @@ from rig.open_bug import excused_if
 from rig.shell import require
 
 
-@pytest.mark.open_bug("a two-way stream counts as an upload for as long as it is open")
 def test_idle_grpc_streams_are_not_counted_as_uploads():
     http2_mesh(GRPC_SERVER, cap=100)
     echo, streams, greetings = channel().stream_stream("/Payments/Echo"), [], []
@@ -18,8 +17,7 @@ def test_idle_grpc_streams_are_not_counted_as_uploads():
         messages.put(b"hello")
         streams.append(echo(iter(messages.get, None), timeout=60))
         greetings.append(outcome(lambda: next(streams[-1])))
-    with excused_if(greetings == [b"hello"] * 10 + ["UNAVAILABLE gateway_busy"]):
-        assert greetings == [b"hello"] * 11
+    assert greetings == [b"hello"] * 11
 
 
 @pytest.mark.open_bug("small DATA frames for a stream that has just ended count as a flood")

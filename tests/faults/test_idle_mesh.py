@@ -11,12 +11,16 @@ MERCHANT = "100.64.9.9"
 
 
 def test_a_batch_at_max_rps_is_not_banned():
-    """A merchant sends different reports, one after another, and does not pause after a refusal."""
+    """A merchant sends different reports on more connections than may wait, and does not pause after a refusal."""
     mesh = Mesh(services=[Service(), Service("reports", 81, (8081,))], extra="[gateway.service.reports]\nmax_rps = 10\n").up()
-    batch, end, answers = mesh.client(MERCHANT, service=1), now() + 10, []
-    while now() < end:
-        answers.append(batch.ask("/report?delay=0.02", key=f"report-{len(answers)}", timeout=2))
-        time.sleep(0.01)
+    end, answers = now() + 10, []
+
+    def send_batch(n):
+        batch = mesh.client(MERCHANT, service=1)
+        while now() < end:
+            answers.append(batch.ask("/report?delay=0.02", key=f"report-{n}-{len(answers)}", timeout=2))
+            time.sleep(0.01)
+    together(send_batch, range(12))
     require(any(answer.status == 503 for answer in answers), tally(answers))
     assert MERCHANT not in mesh.ctl("rules list").text
     assert mesh.client(MERCHANT).ask(timeout=4).label == "200"

@@ -26,7 +26,6 @@ def assert_all_are_served(clients, rate, path):
         assert served == len(answers), tally(answers)
 
 
-@pytest.mark.open_bug("the limit on uploads follows what a gateway has left after its loans")
 def test_a_gateway_that_lends_its_share_still_takes_uploads():
     mesh = Mesh({"a": ["a1", "a2"]}, cap=100).up()
     uploaders = [time.sleep(0.05) or mesh.client_of("a1") for _ in range(8)]
@@ -41,8 +40,7 @@ def test_a_gateway_that_lends_its_share_still_takes_uploads():
         time.sleep(1 / 75)
     until(lambda: cap_of(mesh, "a1", "share_rps") < 20, 15)
     statuses = together(lambda client: client.ask("/file?delay=2", body=bytes(300_000), timeout=30).status, uploaders)
-    with excused_if(set(statuses) <= {200, 503}):
-        assert statuses.count(200) == 8
+    assert statuses.count(200) == 8
 
 
 @pytest.mark.open_bug("a gateway lends nothing until every server has answered a probe since its reboot")
@@ -59,7 +57,6 @@ def test_a_gateway_that_reboots_while_a_server_is_off_lends_its_share():
     assert_all_are_served(clients, 70, "/pay")
 
 
-@pytest.mark.open_bug("an inheritance does not raise the limit on unconfirmed requests")
 def test_an_heir_can_use_its_inheritance_for_a_slow_route():
     """80 responses of 0.75 s a second take 140 permits, and the heir has 188."""
     mesh = Mesh({"a": ["a1", "a2"]}, cap=200, services=[Service(), Service("shop", 81, (8081,))]).up()

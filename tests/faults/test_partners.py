@@ -19,7 +19,6 @@ def start_crowd(mesh, rate):
     return answers
 
 
-@pytest.mark.open_bug("only the queue for the cap's permits ranks requests")
 def test_a_partner_goes_first_at_a_services_limit():
     mesh = Mesh(extra=PARTNERS + "[gateway.service.payments]\nmax_rps = 10\n").up()
     partner = mesh.client(PARTNER)
@@ -27,8 +26,7 @@ def test_a_partner_goes_first_at_a_services_limit():
     crowd = start_crowd(mesh, 50)
     require(until(lambda: any(answer.status != 200 for answer in crowd), 30), "the limit refuses nobody")
     statuses = [time.sleep(0.23) or partner.ask().status for _ in range(20)]
-    with excused_if(set(statuses) <= {200, 503}):
-        assert statuses.count(200) >= 15
+    assert statuses.count(200) >= 15
 
 
 @pytest.mark.open_bug("gateways tell a site their partners every 10 s, and not when it connects")

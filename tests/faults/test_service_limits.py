@@ -9,7 +9,7 @@ from rig.application import fullest_second
 from rig.client import tally
 from rig.links import start_with_links
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
+from rig.network import spread
 from rig.shell import require, together, until
 
 
@@ -17,7 +17,6 @@ def arrivals(mesh, path):
     return [receipt for receipt in mesh.receipts if receipt.path == path]
 
 
-@pytest.mark.open_bug("each gateway has a fixed part of max_rps, which is neither lent nor inherited")
 @pytest.mark.parametrize("sibling", ["idle", "dead"])
 def test_a_merchant_below_max_rps_is_not_refused(sibling):
     mesh = Mesh({"a": ["a1", "a2"]}, extra="[gateway.service.payments]\nmax_rps = 10\n").up()
@@ -27,11 +26,9 @@ def test_a_merchant_below_max_rps_is_not_refused(sibling):
         require(until(lambda: mesh.local("a2")["cap"]["inherited_rps"] > 0, 30), "the cap was not inherited")
     time.sleep(1)
     statuses = [time.sleep(0.12) or client.ask().status for _ in range(40)]
-    with excused_if(set(statuses) == {200, 503} and statuses.count(200) >= 20):
-        assert statuses.count(200) == 40
+    assert statuses.count(200) == 40
 
 
-@pytest.mark.open_bug("max_rps saves a whole second's requests on top of its rate")
 def test_max_rps_bounds_every_second():
     mesh = Mesh(extra="[gateway.service.payments]\nmax_rps = 10\n").up()
     time.sleep(2)
@@ -39,17 +36,14 @@ def test_max_rps_bounds_every_second():
         mesh.ask()
         time.sleep(0.02)
     most = fullest_second(require(arrivals(mesh, "/pay"), "nothing was served"))
-    with excused_if(most <= 21):
-        assert most <= 10
+    assert most <= 10
 
 
-@pytest.mark.open_bug("a request that times out gives up its place, although the application still works on it")
 def test_max_in_flight_holds_when_requests_time_out():
     mesh = Mesh(extra="[gateway]\napplication_timeout_s = 2\n[gateway.service.payments]\nmax_in_flight = 4\n").up()
     answers = [answer for _ in range(2) for answer in together(lambda _: mesh.ask("/slow?delay=120", timeout=30), range(6))]
     in_flight = len(require(arrivals(mesh, "/slow"), "nothing arrived"))
-    with excused_if(in_flight <= sum(answer.status == 504 for answer in answers)):
-        assert in_flight <= 4, tally(answers)
+    assert in_flight <= 4, tally(answers)
 
 
 def open_links(mesh, tries):
@@ -62,15 +56,21 @@ def open_links(mesh, tries):
     return links
 
 
-@pytest.mark.open_bug("each gateway has a fixed part of max_connections, and sites are not told when that is full")
 def test_a_passthrough_link_is_not_refused_while_its_origin_has_places():
     mesh = start_with_links(serve_link, origins={"a": ["a1", "a2", "a3"]}, extra="[gateway.service.link]\nmax_connections = 12\n")
     links = open_links(mesh, 12)
-    with excused_if(len(links) >= 4):
-        assert len(links) == 12
+    assert len(links) == 12
 
 
-@pytest.mark.open_bug("each gateway has a fixed part of max_connections, whatever its siblings hold")
+def test_passthrough_links_go_to_another_origin_when_the_nearest_is_full():
+    mesh = start_with_links(serve_link, origins={"a": ["a1"], "b": ["b1"]}, extra="[gateway.service.link]\nmax_connections = 4\n")
+    spread(["b1"], 0.3)
+    time.sleep(5)  # for the site to measure it
+    links = []
+    assert until(lambda: links.extend(open_links(mesh, 1)) or len(links) == 8, 15, 0.5), len(links)
+    assert open_links(mesh, 2) == []
+
+
 def test_passthrough_links_stay_within_max_connections_when_a_gateway_is_added():
     mesh = start_with_links(serve_link, extra="[gateway.service.link]\nmax_connections = 4\n")
     links = []
@@ -83,5 +83,4 @@ def test_passthrough_links_stay_within_max_connections_when_a_gateway_is_added()
     mesh.client_of("a2")
     links += open_links(mesh, 16)
     working = sum(answer_to(sock, b"hello") == b"hello" for sock in links)
-    with excused_if(working <= 6):
-        assert working <= 4
+    assert working <= 4

@@ -32,6 +32,15 @@ void PermitPool::cool(Instant read) {
   }
 }
 
+void PermitPool::cool_sooner(Instant assumed, Instant read) {
+  if (read >= assumed) return;
+  const Millisecond due = end_of_cooling(assumed);
+  std::atomic<std::uint64_t>& slot = cooling_[due % kSlots];
+  for (std::uint64_t seen = slot; due_of(seen) == due && count_of(seen) > 0;) {
+    if (slot.compare_exchange_weak(seen, seen - 1)) return cool(read);
+  }
+}
+
 void PermitPool::advance(Instant now) {
   const Millisecond until = now.time_since_epoch() / 1ms;
   Millisecond swept = swept_;

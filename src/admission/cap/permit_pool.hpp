@@ -24,6 +24,8 @@ class PermitPool {
   void give_back(int count = 1) { held_ -= count; }
   /// The permit comes free a cooling time after `read`.
   void cool(Instant read);
+  /// Corrects an earlier cool(assumed), if `read` is before that.
+  void cool_sooner(Instant assumed, Instant read);
   void advance(Instant now);
 
   [[nodiscard]] int held() const { return held_; }

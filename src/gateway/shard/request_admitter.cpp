@@ -92,6 +92,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     if (holds_) holds_->is_withdrawn = true;
     if (std::exchange(has_place_, false)) {
       admission_.finish(request_);
+      if (admission_.waiting() > 0) admission_.schedule(Clock::now());
       --admitter_.report_.levels.at_applications;
     }
     close();
@@ -148,6 +149,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   void report_received() override {
     is_known_read_ = true;
     unanswered_.unlink();
+    if (has_place_) admission_.mark_answered(request_);
     if (permit_) permit_->report_read();
     free_unused_key();
   }
@@ -159,7 +161,14 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     close();
     const auto permit = std::make_shared<std::optional<admission::Permit>>(std::move(permit_));
     permit_.reset();
-    return [permit](bool is_settled) {
+    // The application may still be working on it.
+    std::shared_ptr<admission::Shard> place;
+    if (std::exchange(has_place_, false)) {
+      place = {&admission_, [request = request_](admission::Shard* shard) { shard->finish(request); }};
+      --admitter_.report_.levels.at_applications;
+    }
+    return [permit, place](bool is_settled) mutable {
+      place.reset();
       if (is_settled && *permit) (*permit)->settle();
       permit->reset();
     };
@@ -296,6 +305,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   void on_permit(admission::Decision decision) {
     if (decision.kind == admission::Decision::Kind::detour) return take_detour(decision);
     if (decision.is_refusal()) return refuse(refusal_for(decision), decision.move_client);
+    request_.granted = decision.granted;
     permit_.emplace(admitter_.admission_, request_);
     if (request_.kind == admission::Request::Kind::brief && !unanswered_.is_linked()) {
       unanswered_.since = screened_.screened;

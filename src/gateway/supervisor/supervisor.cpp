@@ -316,7 +316,10 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
        }});
   admission_.tick();  // so that the shards know of a recovery before the clients that it invites
   flows::Room room = shut ? flows::Room() : admission_.supervisor().room();
-  if (!shut) room.closed_services = closed_services(node_.config().services, healthy);
+  std::vector<bool> open = healthy;
+  for (size_t index = 0; index < open.size(); ++index)
+    open[index] = healthy[index] && !admission_.supervisor().passes_on(index);
+  if (!shut) room.closed_services = closed_services(node_.config().services, open);
   if (room.takes_regulars && room.bearable < 1) {
     if (const auto regulars = regulars_.for_sites(node_.config().gateway.partners, Clock::now()))
       handlers_.on_regulars(*regulars);

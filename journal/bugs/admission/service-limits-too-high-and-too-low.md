@@ -1,0 +1,16 @@
+# A service's limits passed too much, refused too early, and ranked nobody
+
+**Found by** model testers.
+
+| How it showed | Cause | Test |
+| --- | --- | --- |
+| A burst put twice `max_rps` into one second | The bucket saved a second's tokens on top of the rate | `test_max_rps_bounds_every_second` |
+| 23 requests in progress at `max_in_flight = 4` | One that timed out gave up its place | `test_max_in_flight_holds_when_requests_time_out` |
+| A lone merchant was refused at two thirds of `max_rps`, and links far below `max_connections` | Each gateway had a fixed part | `test_a_merchant_below_max_rps_is_not_refused`, `..._while_its_origin_has_places` |
+| Links were reset while a farther origin had none | Sites were not told of a full service | `test_passthrough_links_go_to_another_origin_when_the_nearest_is_full` |
+| 30 links at `max_connections = 20`, after a gateway was added | It did not know what its sibling held | `..._within_max_connections_when_a_gateway_is_added` |
+| A partner fared like the bots | Only the queue for permits ranked requests | `test_a_partner_goes_first_at_a_services_limit` |
+| A lender refused uploads, and an heir refused a slow route | Their limits followed the share that was left after loans, without inheritance | `test_a_gateway_that_lends_its_share_still_takes_uploads`, `test_an_heir_can_use_its_inheritance_for_a_slow_route` |
+| The eleventh idle gRPC stream was refused | It counted as an upload after its answer had begun | `test_idle_grpc_streams_are_not_counted_as_uploads` |
+
+**Fix and cost.** See [one table of limits](../../decisions/admission/one-table-of-limits.md). A burst for one of several services now waits too, where it was taken for a frozen application and refused.

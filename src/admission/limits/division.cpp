@@ -1,0 +1,103 @@
+#include "admission/limits/division.hpp"
+
+#include <numeric>
+
+#include "admission/cap/share.hpp"
+
+namespace seawall::admission {
+namespace {
+
+/// Longer than a report takes to be sent back by a sibling that is not silent.
+constexpr Duration kMemory = 3s;
+
+/// Raises the lowest of `parts` first, each up to its ceiling, until they add up to `whole`.
+void fill(std::vector<int>& parts, const std::vector<int>& ceilings, int whole) {
+  const auto sum_at = [&](int level) {
+    std::int64_t sum = 0;
+    for (size_t i = 0; i < parts.size(); ++i) sum += std::max(parts[i], std::min(level, ceilings[i]));
+    return sum;
+  };
+  int level = 0;
+  for (int step = 1 << 30; step > 0; step /= 2) level += sum_at(level + step) <= whole ? step : 0;
+  std::int64_t left = whole - sum_at(level);
+  for (size_t i = 0; i < parts.size(); ++i) {
+    parts[i] = std::max(parts[i], std::min(level, ceilings[i]));
+    if (parts[i] == level && level < ceilings[i] && left-- > 0) ++parts[i];
+  }
+}
+
+/// Max-min fair, with even parts of what nobody needs.
+std::vector<int> fair_parts(const std::vector<int>& needs, int whole) {
+  std::vector<int> parts(needs.size());
+  fill(parts, needs, whole);
+  const size_t left = whole - std::reduce(parts.begin(), parts.end());
+  for (size_t i = 0; i < parts.size(); ++i) parts[i] += static_cast<int>((left + i) / parts.size());
+  return parts;
+}
+
+}  // namespace
+
+int Division::claimed_since(Instant time) const {
+  if (past_.empty() || time < past_.front().time || time > past_.back().time) return 0;
+  int least = INT_MAX;
+  for (const Past& past : past_) least = past.time >= time ? std::min(least, past.claimed) : least;
+  return least;
+}
+
+Portion Division::update(const Terms& terms, Counts::Part& part, const std::function<int()>& held,
+                         int waiting, Instant now) {
+  if (terms.whole == 0) {
+    part.home = 0;
+    return {};
+  }
+  while (!past_.empty() && now - past_.front().time > kMemory) past_.pop_front();
+  const int needed = std::max(held() + waiting, 0);
+  int need = needed;
+  for (const Past& past : past_) need = now - past.time < kLoanTerm ? std::max(need, past.needed) : need;
+
+  const auto bounded = [&](std::uint32_t count) {
+    return static_cast<int>(std::min<std::uint32_t>(count, terms.whole));
+  };
+  std::vector<int> needs;
+  std::vector<int> claims;  // They begin with what each holds, which nobody else can have.
+  int unclaimed = terms.whole;
+  int heard = terms.whole;
+  for (const Sibling& sibling : terms.siblings) {
+    if (sibling.claim == nullptr) continue;
+    needs.push_back(bounded(sibling.claim->needed()));
+    claims.push_back(bounded(sibling.claim->held()));
+    unclaimed = std::max(unclaimed - bounded(sibling.claim->claimed()), 0);
+    heard = std::min(heard, claimed_since(sibling.has_heard));
+  }
+  const bool knows_all = needs.size() == terms.siblings.size();
+  const int held_elsewhere = std::reduce(claims.begin(), claims.end());
+  needs.insert(needs.begin() + (knows_all ? static_cast<std::ptrdiff_t>(terms.place) : 0), need);
+  claims.insert(claims.begin() + (knows_all ? static_cast<std::ptrdiff_t>(terms.place) : 0), held());
+
+  int claimed = terms.home;
+  int attainable = terms.home;
+  if (knows_all) {
+    const std::vector<int> fair = fair_parts(needs, terms.whole);
+    fill(claims, fair, terms.whole);
+    claimed = std::min(claims[terms.place], fair[terms.place]);
+    attainable = terms.whole - held_elsewhere;
+  }
+  const int usable = std::min({claimed, heard, unclaimed});
+  part.usable = usable;
+  part.home = terms.home;
+
+  // Shards may have taken more before they saw a lower part.
+  const int held_here = std::max(held(), 0);
+  claimed = std::max(claimed, held_here);
+  past_.push_back({now, needed, claimed});
+  claim_.set_held(held_here);
+  claim_.set_needed(need);
+  claim_.set_claimed(claimed);
+  return {.whole = terms.whole,
+          .usable = usable,
+          .spare = std::max(attainable - std::max(usable, held_here), 0),
+          .held_elsewhere = held_elsewhere,
+          .is_full = held_here >= attainable};
+}
+
+}  // namespace seawall::admission
