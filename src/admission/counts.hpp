@@ -70,7 +70,7 @@ class Counts {
     std::atomic<int> permits;  ///< With those that it has borrowed. It holds only `until` then.
     std::atomic<Instant> until;
     std::atomic<int> on_record;  ///< The most unread: see UnreadBound. 0 if no record is kept.
-    std::atomic<int> home;  ///< As in Share, like the next.
+    std::atomic<int> home;       ///< As in Share, like the next.
     std::atomic<int> inherited;
   };
 

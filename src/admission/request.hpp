@@ -50,7 +50,7 @@ struct Request {
   bool is_from_bot = false;       ///< By its source's behaviour or by its traits. Only reports go by it.
   bool loses_connection = false;  ///< After its answer.
   Instant probed_until{};         ///< As in SourceEntry.
-  Instant granted{};  ///< From its Decision, for settling its permit.
+  Instant granted{};              ///< From its Decision, for settling its permit.
 
   /// Whether it counts towards its source's and its traits' use. A guest has counted at its home.
   [[nodiscard]] bool is_weighed() const { return !guest && !exempt; }

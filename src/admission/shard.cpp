@@ -115,9 +115,10 @@ bool Shard::watch_for_flood(const Request& request, Instant now) {
   if (allowance_.services.size() < 2) return false;
   const Portion& rate = terms(service).rate;
   Counts::Service& state = counts_.services[service];
-  const bool is_surplus = (rate.whole > 0 && !state.asked.take(1, 0, rate.usable + rate.spare, now)) ||
-                          counts_[Counts::in_flight_for(service)] >= limits_.places_for(request, now) ||
- (terms(service).in_flight.whole > 0 && limits_.row(Limit::in_flight, request, now).is_reached);
+  const bool is_surplus =
+      (rate.whole > 0 && !state.asked.take(1, 0, rate.usable + rate.spare, now)) ||
+      counts_[Counts::in_flight_for(service)] >= limits_.places_for(request, now) ||
+      (terms(service).in_flight.whole > 0 && limits_.row(Limit::in_flight, request, now).is_reached);
   if (is_surplus && !state.surplus.take(1, 0, (1 - kBusyLoad) * counts_.limit.own, now))
     state.flooded_until = now + kLongWait;
   return now < state.flooded_until.load();
@@ -197,7 +198,8 @@ void Shard::request(Request request, Decision screened, OnDecision on_decision, 
     if (try_take_permit(request, weight, now)) return on_decision(grant(request, weight, now));
   }
   // While nobody gets a permit its service's limit is not reached, and a whole flood would join the queue.
-  if (request.is_in_flood && !request.exempt && counts_.waiting_below(weight + 1) >= reserve_for(counts_.permits(now)))
+  if (request.is_in_flood && !request.exempt &&
+      counts_.waiting_below(weight + 1) >= reserve_for(counts_.permits(now)))
     return on_decision(turn_away(request, weight, Kind::over_cap, true));
   ++counters_.waited;
   if (screened.deadline <= now && !is_excess(request, weight)) {
@@ -349,7 +351,8 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   };
   if (const auto host = choose(service.detours)) return host;
   // Siblings lend their permits, but only they can have more unread.
-  const bool needs_sibling = limits_.needs_sibling(request) && service.healthy && !request.found_no_application;
+  const bool needs_sibling =
+      limits_.needs_sibling(request) && service.healthy && !request.found_no_application;
   return needs_sibling ? choose(service.siblings) : std::nullopt;
 }
 
@@ -388,8 +391,9 @@ bool Shard::count_served(const Request& request, Weight weight) {
 }
 
 Decision Shard::turn_away(const Request& request, Weight weight, Kind refusal, bool is_barred) {
-  const auto gateway =
-      refusal == Kind::over_cap && !is_barred ? std::nullopt : find_detour(request, weight, random_.uniform());
+  const auto gateway = refusal == Kind::over_cap && !is_barred
+                           ? std::nullopt
+                           : find_detour(request, weight, random_.uniform());
   if (!gateway) {
     ++counters_.refused;
     Decision decision = refuse(request, weight, refusal, !is_barred && is_cap_full(request, weight));
@@ -469,7 +473,9 @@ bool Shard::serve_one(Instant now) {
 
 bool Shard::serve_overdue(Instant now) {
   if (overdue_.size() == 0) return false;
-  const auto limit = turn_of(0, now) == Instant::max() ? std::nullopt : held_back_.obstacle(overdue_.front(0).request, 0, now);
+  const auto limit = turn_of(0, now) == Instant::max()
+                         ? std::nullopt
+                         : held_back_.obstacle(overdue_.front(0).request, 0, now);
   const bool has_permit = !limit && try_take_permit(overdue_.front(0).request, 0, now);
   if (!limit && !has_permit && now < overdue_.front(0).deadline) return false;
   Queue::Waiter waiter = overdue_.pop(0);

@@ -253,7 +253,8 @@ void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function
   std::vector<Division::Sibling> siblings;
   size_t place = 0;
   for (const auto& [id, peer] : peers_) {
-    if (limit.whole == 0 || peer.origin != origin_ || (!peer.is_heard(now) && share_.inherited() > 0)) continue;
+    if (limit.whole == 0 || peer.origin != origin_ || (!peer.is_heard(now) && share_.inherited() > 0))
+      continue;
     const auto claim = peer.report.claims().find(limit.key);
     const bool is_known = peer.is_heard(now) && claim != peer.report.claims().end();
     siblings.push_back({is_known ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns()))});
@@ -268,7 +269,9 @@ void Supervisor::divide_limits(Instant now) {
     const int waiting = counts_[Counts::held_back_for(service.number)];
     if (service.rate.whole > 0) shared.granted.advance(now);
     divide(service.rate, shared.rate, [&] { return shared.granted.held(); }, waiting, now);
-    divide(service.in_flight, shared.in_flight, [&] { return counts_[Counts::in_flight_for(service.number)]; }, waiting, now);
+    divide(
+        service.in_flight, shared.in_flight, [&] { return counts_[Counts::in_flight_for(service.number)]; },
+        waiting, now);
   }
 }
 
@@ -284,8 +287,10 @@ bool Supervisor::has_places(size_t service) const {
   const Service& own = services_[service];
   const Portion& portion = own.in_flight.portion;
   const int in_flight = counts_[Counts::in_flight_for(own.number)];
-  if (own.is_passthrough) return !portion.is_full && !own.rate.portion.is_full && in_flight < places_for(service);
-  return in_flight < kBusyLoad * std::min(places_for(service), portion.whole > 0 ? portion.usable + portion.spare : HUGE_VAL);
+  if (own.is_passthrough)
+    return !portion.is_full && !own.rate.portion.is_full && in_flight < places_for(service);
+  return in_flight < kBusyLoad * std::min(places_for(service),
+                                          portion.whole > 0 ? portion.usable + portion.spare : HUGE_VAL);
 }
 
 bool Supervisor::passes_on(size_t service) const {
@@ -293,7 +298,8 @@ bool Supervisor::passes_on(size_t service) const {
          std::ranges::any_of(peers_, [&](const auto& entry) {
            const Peer& peer = entry.second;
            return peer.is_live(last_tick_) && !peer.report.withdrawn() &&
-                  std::ranges::count(peer.report.services(), services_[service].hash) > 0 && peer.origin != origin_;
+                  std::ranges::count(peer.report.services(), services_[service].hash) > 0 &&
+                  peer.origin != origin_;
          });
 }
 
@@ -325,8 +331,7 @@ Report Supervisor::own_report(Instant now) {
         return peer.origin == origin_ && peer.is_live(now) && !peer.report.withdrawn();
       });
   for (size_t index = 0; index < services_.size(); ++index) {
-    if (conditions_.takes_guests && !lends_its_share && keeps_up && is_healthy(index) &&
-        has_places(index))
+    if (conditions_.takes_guests && !lends_its_share && keeps_up && is_healthy(index) && has_places(index))
       report.add_services(services_[index].hash);
   }
   for (; !flooders_.empty() && std::cmp_less(report.flooders_size(), kFloodersInAReport);
@@ -339,7 +344,9 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
                                          const std::map<size_t, Load>& origins, Duration elapsed,
                                          Instant now) {
   Allowance::Service terms{.healthy = is_healthy(service),
-                           .places = places_for(service), .in_flight = services_[service].in_flight.portion, .rate = services_[service].rate.portion};
+                           .places = places_for(service),
+                           .in_flight = services_[service].in_flight.portion,
+                           .rate = services_[service].rate.portion};
   Load serving = terms.healthy ? origins.at(origin_) : Load();
   std::map<size_t, std::vector<NodeId>> hosts;
   for (const auto& [id, peer] : peers_) {

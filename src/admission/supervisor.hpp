@@ -121,7 +121,8 @@ class Supervisor {
   void count_time(const Load& mesh, bool sheds, Duration elapsed);
   void share_histories(Orders& orders, Instant now);
   Tick measure(Duration elapsed);
-  void divide(OwnLimit& limit, Counts::Part& part, const std::function<int()>& held, int waiting, Instant now);
+  void divide(OwnLimit& limit, Counts::Part& part, const std::function<int()>& held, int waiting,
+              Instant now);
   void divide_limits(Instant now);
   void add_claims(Report& report) const;
   /// Whether its own limits leave room for other origins' clients.

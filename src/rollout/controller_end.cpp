@@ -8,7 +8,7 @@ namespace seawall::rollout {
 namespace {
 
 Setup make_setup(const config::MeshConfig& mesh) {
-  Setup setup{.own_addresses = mesh.prefixes, .settings = mesh.rules};
+  Setup setup{.own_addresses = mesh.prefixes, .settings = mesh.rules, .partners = mesh.gateway.partners};
   const auto protect = [&](const IpAddress& address) {
     setup.own_addresses.emplace_back(address, address.bit_count());
   };

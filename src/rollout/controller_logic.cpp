@@ -23,6 +23,11 @@ std::optional<IpAddress> to_address(const std::string& bytes) {
   return IpAddress::from_bytes(as_bytes(bytes));
 }
 
+bool overlaps_any(const Prefix& source, const std::vector<Prefix>& prefixes) {
+  return std::ranges::any_of(
+      prefixes, [&](const Prefix& each) { return each.contains(source) || source.contains(each); });
+}
+
 }  // namespace
 
 ControllerLogic::ControllerLogic(Surroundings surroundings, Setup setup, std::function<void()> on_leader_gone)
@@ -36,6 +41,7 @@ ControllerLogic::ControllerLogic(Surroundings surroundings, Setup setup, std::fu
 void ControllerLogic::configure(Setup setup) {
   setup_ = std::move(setup);
   claims_.set_members(setup_.sites, setup_.gateways);
+  next_unblocking_ = {};
   if (leader_) leader_->configure(setup_);
 }
 
@@ -55,6 +61,7 @@ void ControllerLogic::reload() {
   obstacle_ = term_ ? "the leading controller is loading the rules" : "this controller does not lead";
   next_load_ = {};
   next_abusers_ = {};
+  next_unblocking_ = {};
 }
 
 void ControllerLogic::load() {
@@ -176,6 +183,7 @@ void ControllerLogic::tick(Instant now) {
   if (!leader()) return;
   leader_->tick(now);
   if (!abusers_.empty() && now >= next_abusers_) block_abusers();
+  if (!setup_.partners.empty() && now >= next_unblocking_) unblock_partners();
 }
 
 void ControllerLogic::handle_clients(const mesh::Peer& from, ByteView payload, Instant now) {
@@ -224,12 +232,32 @@ void ControllerLogic::block_abusers() {
   size_t detailed = leader_->editor().detailed_count();
   for (const auto& [match, record] : std::exchange(abusers_, {})) {
     if (edit.records.size() >= room) break;
+    if (overlaps_any(match.source, setup_.partners)) continue;
     if (record.rule.is_plain() || ++detailed <= leader_->capacity().detailed_rules / 2)
       edit.records.push_back(record);
   }
   next_abusers_ = Instant::max();
   leader_->submit(automatic_write("gateways", "change abusers", std::move(edit)),
                   [this](const Verdict&) { next_abusers_ = now_ + kAbusersPeriod; });
+}
+
+void ControllerLogic::unblock_partners() {
+  const auto edit = std::make_shared<rules::Edit>(rules::Edit{.list = std::string(kAbusersList)});
+  const auto find = [edit, partners = setup_.partners](const rules::Book& book) {
+    const auto list = book.find_list(kAbusersList);
+    if (!list || book.table().size_of(*list) == 0) return;
+    book.table().for_each([&](const rules::Record& record) {
+      if (record.list == *list && !record.request && overlaps_any(record.rule.match.source, partners))
+        edit->records.push_back({{.rule = {record.rule.match}, .remove = true}});
+    });
+  };
+  const auto remove = [this, edit](Version) {
+    if (edit->records.empty()) return;
+    leader_->submit(automatic_write("mesh", "unban partners", *edit), [this](const Verdict& verdict) {
+      if (verdict.failed()) next_unblocking_ = now_ + 5s;
+    });
+  };
+  if (leader_->inspect({"seawall/mesh", find, remove})) next_unblocking_ = Instant::max();
 }
 
 }  // namespace seawall::rollout

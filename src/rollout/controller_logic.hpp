@@ -43,6 +43,7 @@ class ControllerLogic {
   void reload();
   void publish_clients();
   void block_abusers();
+  void unblock_partners();
 
   Surroundings surroundings_;
   Setup setup_;
@@ -63,6 +64,7 @@ class ControllerLogic {
   std::map<NodeId, Sample> samples_;
   std::map<rules::Match, rules::Record> abusers_;  // waiting to be written
   Instant next_abusers_;
+  Instant next_unblocking_;
   Lifetime lifetime_;
 };
 

@@ -70,6 +70,7 @@ class GatewayEnd::Shell {
   }
 
   void block(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s) {
+    if (syns_per_s == 0) logic_.own_bans().add(source, Clock::now() + lifetime);
     if (abusers_.abusers_size() >= kMaxWaitingAbusers) return;
     auto* abuser = abusers_.add_abusers();
     abuser->set_source(source.to_string());
@@ -77,6 +78,7 @@ class GatewayEnd::Shell {
     abuser->set_syns_per_s(syns_per_s);
   }
 
+  std::vector<Prefix> take_unblocked() { return logic_.own_bans().take_lifted(); }
   [[nodiscard]] const Partners& partners() const { return logic_.partners(); }
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return logic_.request_rules(); }
   [[nodiscard]] bool is_behind() const { return logic_.is_behind(); }
@@ -189,6 +191,10 @@ void GatewayEnd::block(const Prefix& source, Duration lifetime, std::uint32_t sy
 
 const std::vector<rules::Record>& GatewayEnd::request_rules() const {
   return shell_->request_rules();
+}
+
+std::vector<Prefix> GatewayEnd::take_unblocked() {
+  return shell_->take_unblocked();
 }
 
 bool GatewayEnd::is_behind() const {

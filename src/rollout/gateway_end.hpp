@@ -42,6 +42,8 @@ class GatewayEnd {
   /// addresses are spared, and a request may be lost when the controllers change leader. With `syns_per_s`,
   /// the rule only limits its new connections.
   void block(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s = 0);
+  /// Of those that it had dropped, the ones whose rules were removed since the last call.
+  std::vector<Prefix> take_unblocked();
   /// The list "protected". It is kept on disk, for a start without controllers.
   [[nodiscard]] const Partners& partners() const;
   /// Those in force. They are kept on disk too.

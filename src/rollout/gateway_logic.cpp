@@ -72,6 +72,7 @@ void GatewayLogic::handle_page(const mesh::Peer& from, ByteView payload, Instant
   DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
   if (!delta) return;
   has_news_ |= logged_.apply(*delta);
+  own_bans_.apply(*delta, now);
   archive_.append(std::move(delta));
   feed_.pump();
   next_ask_ = now;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "rollout/feed.hpp"
+#include "rollout/own_bans.hpp"
 #include "rollout/partners.hpp"
 #include "rollout/request_rule_set.hpp"
 #include "rollout/subscriber.hpp"
@@ -33,6 +34,7 @@ class GatewayLogic {
   void handle_session(const mesh::Peer& peer, Instant now);
   void tick(Instant now);
 
+  OwnBans& own_bans() { return own_bans_; }
   [[nodiscard]] const Archive& archive() const { return archive_; }
   [[nodiscard]] const Partners& partners() const { return partners_; }
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return request_rules_; }
@@ -66,6 +68,7 @@ class GatewayLogic {
   Archive archive_;
   Feed feed_{mesh_, archive_};
   Partners partners_;
+  OwnBans own_bans_;
   RequestRuleSet logged_;
   std::vector<rules::Record> request_rules_;  // in force
   bool has_news_ = true;                      // for request_rules_

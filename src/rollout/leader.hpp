@@ -18,6 +18,7 @@ struct Setup {
   std::vector<Prefix> own_addresses;  ///< No rule may block them.
   std::vector<std::uint16_t> service_ports;
   config::RulesSettings settings;
+  std::vector<Prefix> partners;  ///< From mesh.toml. No automatic ban stays on them.
 };
 
 /// What a controller's shell provides.

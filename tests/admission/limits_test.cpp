@@ -69,8 +69,9 @@ TEST(Division, NeverGivesOutMoreThanTheLimitThoughReportsAreLost) {
       if (other != self)
         siblings.push_back({&(*report.mutable_claims())[0], Instant(Duration(report.loan_since_ns()))});
     }
-    own.division.update({kWhole, kWhole / 3, siblings, self}, own.part, [&] { return own.held; },
-                        std::max(own.wanted - own.held, 0), now);
+    own.division.update(
+        {kWhole, kWhole / 3, siblings, self}, own.part, [&] { return own.held; },
+        std::max(own.wanted - own.held, 0), now);
     for (size_t other = 0; other < 3; ++other) {
       if (other == self || random.chance(0.5)) continue;
       Report& report = gateways[other].heard[self];

@@ -1,12 +1,9 @@
 """An origin that is below its cap refuses nobody, however its gateways have divided the cap."""
 import time
 
-import pytest
-
 from rig.client import tally
 from rig.mesh import Mesh, Service
 from rig.network import drop
-from rig.open_bug import excused_if
 from rig.shell import background, now, paced, require, sh, together, until
 
 
@@ -22,8 +19,7 @@ def assert_all_are_served(clients, rate, path):
     period = len(clients) / rate
     answers = sum(paced(rate, period, keep_asking), [])
     served = sum(answer.status == 200 for answer in answers)
-    with excused_if(served > 0.4 * len(answers)):
-        assert served == len(answers), tally(answers)
+    assert served == len(answers), tally(answers)
 
 
 def test_a_gateway_that_lends_its_share_still_takes_uploads():
@@ -43,7 +39,6 @@ def test_a_gateway_that_lends_its_share_still_takes_uploads():
     assert statuses.count(200) == 8
 
 
-@pytest.mark.open_bug("a gateway lends nothing until every server has answered a probe since its reboot")
 def test_a_gateway_that_reboots_while_a_server_is_off_lends_its_share():
     mesh = Mesh({"a": ["a1", "a2"]}, cap=100, services=[Service(servers=(8080, 8081))]).up()
     drop("app-a", "tcp dport 8081")

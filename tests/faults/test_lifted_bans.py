@@ -1,14 +1,10 @@
 """An operator ends an automatic ban by removing its rule."""
-import pytest
-
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, together, until
 
 FLOODER = "100.64.9.9"
 
 
-@pytest.mark.open_bug("a gateway keeps its own copy of a ban, which only time ends")
 def test_an_address_is_served_again_once_its_ban_is_removed():
     mesh = Mesh(cap=20).up()
 
@@ -20,5 +16,4 @@ def test_an_address_is_served_again_once_its_ban_is_removed():
     mesh.must(f"rules remove --list abusers {FLOODER}")
     until(lambda: mesh.client(FLOODER).ask_once().status == 200, 15, 1)
     answer = mesh.client(FLOODER).ask_once()
-    with excused_if(answer.failure in ("reset", "refused")):
-        assert answer.label == "200"
+    assert answer.label == "200"

@@ -43,7 +43,6 @@ def test_a_partner_gets_new_connections_after_a_sites_restart():
         assert len(refused) == 0
 
 
-@pytest.mark.open_bug("only the making of a ban looks at `partners`")
 def test_a_banned_merchant_is_served_once_it_is_a_partner():
     def flood(client):
         until(lambda: client.ask(timeout=2).failure and "banning" in mesh.log("a1"), 60, 0)
@@ -55,5 +54,4 @@ def test_a_banned_merchant_is_served_once_it_is_a_partner():
     mesh.reload()
     require(until(lambda: mesh.ask().status == 200, 30, 1), "others are refused too")
     is_served = until(lambda: mesh.client(PARTNER).ask_once(timeout=2).status == 200, 8, 1)
-    with excused_if(f"drop {PARTNER}" in mesh.must("rules list --list abusers")):
-        assert is_served
+    assert is_served

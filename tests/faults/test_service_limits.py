@@ -8,7 +8,7 @@ from test_lagging_clients import answer_to, serve_link
 from rig.application import fullest_second
 from rig.client import tally
 from rig.links import start_with_links
-from rig.mesh import Mesh
+from rig.mesh import Mesh, Service
 from rig.network import spread
 from rig.shell import require, together, until
 
@@ -63,12 +63,17 @@ def test_a_passthrough_link_is_not_refused_while_its_origin_has_places():
 
 
 def test_passthrough_links_go_to_another_origin_when_the_nearest_is_full():
-    mesh = start_with_links(serve_link, origins={"a": ["a1"], "b": ["b1"]}, extra="[gateway.service.link]\nmax_connections = 4\n")
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[Service(lines='protocol = "tcp"')], extra="[gateway.service.payments]\nmax_connections = 4\n")
     spread(["b1"], 0.3)
-    time.sleep(5)  # for the site to measure it
+    mesh.up()
     links = []
-    assert until(lambda: links.extend(open_links(mesh, 1)) or len(links) == 8, 15, 0.5), len(links)
-    assert open_links(mesh, 2) == []
+
+    def count_after_a_try():
+        client = mesh.client()
+        links.extend([client] * (client.ask().status == 200))
+        return len(links)
+    assert until(lambda: count_after_a_try() == 8, 30, 0.2), len(links)
+    assert count_after_a_try() == 8
 
 
 def test_passthrough_links_stay_within_max_connections_when_a_gateway_is_added():

@@ -31,7 +31,7 @@ def with_a_server_off(origins=None):
     return mesh
 
 
-def judge_use(mesh, least_excused=80, **settings):
+def judge_use(mesh, least_excused=95, **settings):
     """Asks for more than the cap."""
     pools, began = [Pool() for _ in range(30)], now()
     paced(130, 10, lambda n: pools[n % 30].ask(timeout=4, **settings))
@@ -41,7 +41,6 @@ def judge_use(mesh, least_excused=80, **settings):
         assert used >= 95
 
 
-@pytest.mark.open_bug("the margin on the recorded number of unread requests is held until every server answers")
 def test_a_gateway_that_reboots_while_a_server_is_off_uses_its_cap():
     mesh = with_a_server_off()
     mesh.kill("a1")
@@ -66,6 +65,5 @@ def test_an_origin_whose_dead_gateway_is_replaced_while_a_server_is_off_uses_its
     judge_use(mesh, least_excused=72)  # a1 holds 4 permits, and a3 holds 17
 
 
-@pytest.mark.open_bug("a permit cools 0.1 s longer, since nothing tells when a server has accepted a connection")
 def test_a_passthrough_service_uses_its_cap():
     judge_use(Mesh(cap=100, services=[Service(lines='protocol = "tcp"')]).up(), headers={"Connection": "close"})

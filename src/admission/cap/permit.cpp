@@ -22,6 +22,7 @@ Permit::Permit(Permit&& other) noexcept
     : shard_(std::exchange(other.shard_, nullptr)),
       listener_(std::exchange(other.listener_, nullptr)),
       request_(other.request_),
+      delivered_(other.delivered_),
       application_(other.application_),
       sent_(other.sent_),
       number_(other.number_),
@@ -62,9 +63,14 @@ void Permit::report_silence(const std::optional<Endpoint>& own_end) {
 
 void Permit::report_delivered(Instant arrived) {
   if (ShardEnd* shard = shard_) {
-    settle(arrived + kSlack);
+    delivered_ = arrived + kSlack;
+    settle(delivered_);
     listener_ = shard;
   }
+}
+
+void Permit::report_accepted() {
+  if (listener_ != nullptr) listener_->counts_.pool.cool_sooner(std::exchange(delivered_, {}), Clock::now());
 }
 
 void Permit::report_continued() {

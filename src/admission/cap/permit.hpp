@@ -25,6 +25,8 @@ class Permit {
   void report_silence(const std::optional<Endpoint>& own_end);
   /// It counts as read since it arrived at the application's host. Its silence may still be reported.
   void report_delivered(Instant arrived);
+  /// Its server has it already, perhaps before the time that report_delivered() gave.
+  void report_accepted();
   /// The application has said 100.
   void report_continued();
   /// Its answer has begun.
@@ -38,6 +40,7 @@ class Permit {
   ShardEnd* shard_;     // null once it is settled
   ShardEnd* listener_;  // for its silence
   Request request_;
+  Instant delivered_;
   Endpoint application_;
   Counts::Sent* sent_ = nullptr;
   std::uint64_t number_ = 0;      // under which the supervisor lists its connection

@@ -11,8 +11,10 @@ constexpr Duration kPeakLasts = 1s;
 }  // namespace
 
 int UnreadBound::choose(Instant now) {
-  // A run after a reboot holds this many needlessly, for as long as any server is silent.
-  const int margin = std::max(counts_.limit.own / 8, 2);
+  // A run after a reboot holds this many needlessly, for as long as any server is silent. So it is wide
+  // only while many are unread.
+  const int own = counts_.limit.own;
+  const int margin = std::max(std::clamp(peak_, own / 32, own / 8), 2);
   const int ready = std::min(counts_[Counts::kWaiting], counts_.permits(now) - counts_.pool.held());
   const int wanted = counts_[Counts::kUnread] + std::max(ready, 0);
   peak_ = std::max(peak_, wanted);

@@ -275,6 +275,13 @@ void Sources::record_neighbour(SourceId id, Instant now) {
   place(id.value, now).shared_until = now + kNeighboursGap;
 }
 
+void Sources::pardon(SourceId id, Instant now) {
+  SourceEntry& entry = place(id.value, now);
+  entry.banned_until = entry.probed_until = entry.pressing_since = {};
+  entry.refused = entry.ignored = entry.ignored_recently = entry.eagerness = 0;
+  entry.floods = false;
+}
+
 void Sources::record_flooder(SourceId id, Instant now) {
   SourceEntry& entry = place(id.value, now);
   const float added = std::max(0.0F, 3 * kManyIgnored - entry.ignored);

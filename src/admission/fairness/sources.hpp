@@ -142,6 +142,8 @@ class Sources : public HistoryTable<SourceEntry> {
   void record_crowd(SourceId id, Instant now) { place(id.value, now).crowd_until = now + 5s; }
   /// A rule against it would hit others too, so for a while it gets neither a ban nor a limit.
   void record_neighbour(SourceId id, Instant now);
+  /// Its ban has been lifted.
+  void pardon(SourceId id, Instant now);
   /// Another gateway has found that it ignores refusals.
   void record_flooder(SourceId id, Instant now);
   /// While flooders are attacking, a source that never pauses is taken for one without being refused first.

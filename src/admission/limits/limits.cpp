@@ -33,7 +33,9 @@ Limits::Row Limits::row(Limit limit, const Request& request, Instant now) const 
     if (!row.is_reached && counts_[Counts::kWaiting] == 0) return row;
     const Portion& portion = allowance_.terms(service).*which;
     const double most = portion.whole > 0 ? portion.whole : counts_[in_flight];
-    row.longest_line = portion.spare + (request.guest && !request.exempt ? 0 : reserve_for(most));
+    // Places in flight may all turn over while a claim to more is on its way.
+    const int turnover = limit == Limit::rate ? 0 : portion.whole;
+    row.longest_line = portion.spare + (request.guest && !request.exempt ? 0 : turnover + reserve_for(most));
     return row;
   };
 

@@ -142,6 +142,10 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     if (permit_) permit_->report_delivered(arrived);
   }
 
+  void report_accepted() override {
+    if (permit_) permit_->report_accepted();
+  }
+
   void report_continued() override {
     if (!std::exchange(is_known_read_, true) && permit_) permit_->report_continued();
   }

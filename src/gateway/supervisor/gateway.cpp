@@ -59,6 +59,7 @@ class Gateway {
             .on_regulars = [this](std::span<const Prefix> regulars) { tunnels_.send_regulars(regulars); },
             .on_ban = [this](const Prefix& source, Duration lifetime,
                              std::uint32_t syns_per_s) { rules_.block(source, lifetime, syns_per_s); },
+            .take_unbanned = [this] { return rules_.take_unblocked(); },
             .partners = [this]() -> const rollout::Partners& { return rules_.partners(); },
             .lacks_request_rules = [this] { return rules_.is_behind(); }};
   }

@@ -340,6 +340,8 @@ void Supervisor::tick(Instant now) {
   if (servers_.poll(now)) share_setup();
   has_started_ |= shards_.ready_count() == shards_.size() && servers_.resolver().has_tried_all();
   advance_drain(now);
+  for (const Prefix& source : handlers_.take_unbanned())
+    admission_.supervisor().sources().pardon(admission::source_of(source.address(), source.length()), now);
   share_partners();
   share_backlogs();
   offer_room(share_conditions());

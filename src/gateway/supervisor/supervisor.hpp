@@ -37,6 +37,7 @@ class Supervisor {
     std::function<void(std::span<const Prefix>)> on_regulars = [](auto) {};
     /// As in rollout::GatewayEnd::block().
     std::function<void(const Prefix& source, Duration lifetime, std::uint32_t syns_per_s)> on_ban;
+    std::function<std::vector<Prefix>()> take_unbanned = [] { return std::vector<Prefix>(); };
     std::function<const rollout::Partners&()> partners;
     std::function<bool()> lacks_request_rules = [] { return false; };
   };

@@ -123,7 +123,7 @@ Task<Ending> Passthrough::serve() {
   if (service_->passthrough->proxy_protocol())
     client_.input.append(
         proxy_header({client_address_, client_port_}, service_->endpoint_for(client_address_)));
-  co_return co_await link(lease->stream(), lease->application());
+  co_return co_await link(lease->stream(), lease->application(), *ticket);
 }
 
 // `state` lasts only until the first wait.
@@ -146,14 +146,14 @@ Task<Ending> Passthrough::resume(const parked::Connection& state, UniqueFd socke
                .is_passthrough = true,
                .is_inherited = true},
               fiber_);
-  co_return co_await link(stream, address);
+  co_return co_await link(stream, address, *ticket);
 }
 
-Task<Ending> Passthrough::link(Stream& application, Endpoint address) {
+Task<Ending> Passthrough::link(Stream& application, Endpoint address, Ticket& ticket) {
   application.reset_on_close(true);
   application_ = &application;
   application_address_ = address;
-  const Ending ending = co_await carry(application);
+  const Ending ending = co_await carry(application, ticket);
   application_ = nullptr;
   for (Stream* end : {&client_, &application}) end->reset_on_close(ending != Ending::finished);
   context_.sockets.forget(application);
@@ -188,7 +188,7 @@ Instant Passthrough::idle_deadline(Duration timeout) const {
   return idle_.last_moved() + std::min(idle_.owes_bytes() ? kClientPatience : kLull, timeout);
 }
 
-Task<Ending> Passthrough::carry(Stream& application) {
+Task<Ending> Passthrough::carry(Stream& application, Ticket& ticket) {
   const Duration idle_timeout = from_seconds(service_->passthrough->idle_timeout_s());
   Pump up(client_, application);
   Pump down(application, client_);
@@ -200,6 +200,7 @@ Task<Ending> Passthrough::carry(Stream& application) {
     }
     const size_t received = up.run();
     const size_t sent = down.run();
+    if (sent > 0 && sent_bytes_ == 0) ticket.report_accepted();
     sent_bytes_ += sent;
     context_.counters.passed_bytes() += received + sent;
     const Instant now = Clock::now();

@@ -31,10 +31,10 @@ class Passthrough final : public ClientConnection {
   Task<> run(Task<Ending> service, std::vector<Seat*>& ended);
   Task<Ending> serve();
   Task<Ending> resume(const parked::Connection& state, UniqueFd socket);
-  Task<Ending> link(Stream& application, Endpoint address);
+  Task<Ending> link(Stream& application, Endpoint address, Ticket& ticket);
   Task<> deliver_rest();
   Ending refuse(Refusal refusal, Served served);
-  Task<Ending> carry(Stream& application);
+  Task<Ending> carry(Stream& application, Ticket& ticket);
   [[nodiscard]] bool is_open() const;
   [[nodiscard]] Instant idle_deadline(Duration timeout) const;
   /// Counts both ends' buffers against its source, until they are empty.

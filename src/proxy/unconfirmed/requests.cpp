@@ -239,6 +239,7 @@ void UnconfirmedRequests::trust_previous_run() {
 
 void UnconfirmedRequests::inherit_from_earlier_boot(const std::vector<SharedPermit>& permits,
                                                     Orphans::Connections connections) {
+  knows_earlier_boot_ = true;
   orphans_.await(std::move(connections));
   for (const Endpoint& application : orphans_.applications()) watch(application);
   const std::set<SharedPermit> held(orphans_.held().begin(), orphans_.held().end());
@@ -308,7 +309,7 @@ std::vector<Endpoint> UnconfirmedRequests::backlogged() const {
 }
 
 bool UnconfirmedRequests::doubts_previous_run() const {
-  return std::ranges::any_of(probers_, [&](const auto& entry) {
+  return !knows_earlier_boot_ && std::ranges::any_of(probers_, [&](const auto& entry) {
     return entry.second->is_listed() && entry.second->doubts_previous_run() &&
            !left_unread_.contains(entry.first);
   });

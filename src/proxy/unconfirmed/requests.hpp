@@ -93,6 +93,7 @@ class UnconfirmedRequests {
   std::map<Endpoint, size_t> left_unread_;
   std::map<Endpoint, std::unique_ptr<Prober>> probers_;
   Orphans orphans_;
+  bool knows_earlier_boot_ = false;  // by a record that was never less than what it had unread
 };
 
 }  // namespace seawall::proxy

@@ -127,6 +127,8 @@ class Ticket {
   [[nodiscard]] virtual bool leaves_key_unused() const { return false; }
   /// The application's host has had all of the request since then, and the service counts that as read.
   virtual void report_delivered(Instant arrived) = 0;
+  /// A passthrough connection's server has sent something.
+  virtual void report_accepted() {}
   /// The application has sent an interim answer, with all of the request at hand.
   virtual void report_continued() = 0;
   /// It has read the request, or never will.
