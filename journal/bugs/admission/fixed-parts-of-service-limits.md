@@ -4,6 +4,6 @@
 
 **Cause.** Each gateway gets a fixed part, which is neither lent nor inherited. Siblings do not learn each other's use, and sites are not told of a full service.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](service-limits-too-high-and-too-low.md).
 
-**Test.** `test_a_merchant_below_max_rps_is_not_refused`, `test_a_passthrough_link_is_not_refused_while_its_origin_has_places` and `test_passthrough_links_stay_within_max_connections_when_a_gateway_is_added` in `tests/faults/test_service_limits.py` are expected to fail.
+**Test.** `test_a_merchant_below_max_rps_is_not_refused`, `test_a_passthrough_link_is_not_refused_while_its_origin_has_places` and `test_passthrough_links_stay_within_max_connections_when_a_gateway_is_added` in `tests/faults/test_service_limits.py`.

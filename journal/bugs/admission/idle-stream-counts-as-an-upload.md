@@ -4,6 +4,6 @@
 
 **Cause.** A stream is admitted as an upload, and stays counted until it ends.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](service-limits-too-high-and-too-low.md).
 
-**Test.** `test_idle_grpc_streams_are_not_counted_as_uploads` in `tests/faults/test_grpc_stream_limits.py` is expected to fail.
+**Test.** `test_idle_grpc_streams_are_not_counted_as_uploads` in `tests/faults/test_grpc_stream_limits.py`.

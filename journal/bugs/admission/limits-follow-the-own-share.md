@@ -4,6 +4,6 @@
 
 **Cause.** These limits use `limit.own`, which a loan cuts and an inheritance does not raise.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](service-limits-too-high-and-too-low.md).
 
-**Test.** `test_a_gateway_that_lends_its_share_still_takes_uploads` and `test_an_heir_can_use_its_inheritance_for_a_slow_route` in `tests/faults/test_idle_shares.py` are expected to fail.
+**Test.** `test_a_gateway_that_lends_its_share_still_takes_uploads` and `test_an_heir_can_use_its_inheritance_for_a_slow_route` in `tests/faults/test_idle_shares.py`.

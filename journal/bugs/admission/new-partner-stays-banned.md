@@ -4,6 +4,6 @@
 
 **Cause.** Only the making of a ban looks at `partners`.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](bans-that-could-not-be-lifted.md).
 
-**Test.** `test_a_banned_merchant_is_served_once_it_is_a_partner` in `tests/faults/test_partners.py` is expected to fail.
+**Test.** `test_a_banned_merchant_is_served_once_it_is_a_partner` in `tests/faults/test_partners.py`.

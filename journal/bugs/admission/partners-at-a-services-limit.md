@@ -4,6 +4,6 @@
 
 **Cause.** Only the queue for the cap's permits ranks requests.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](service-limits-too-high-and-too-low.md).
 
-**Test.** `test_a_partner_goes_first_at_a_services_limit` in `tests/faults/test_partners.py` is expected to fail.
+**Test.** `test_a_partner_goes_first_at_a_services_limit` in `tests/faults/test_partners.py`.

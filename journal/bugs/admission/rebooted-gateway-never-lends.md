@@ -4,6 +4,6 @@
 
 **Cause.** A server that is off answers no probe, so `doubts_previous_run()` stays true, which turns all lending off.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](reboot-beside-a-server-that-is-off-wastes-the-share.md).
 
-**Test.** `test_a_gateway_that_reboots_while_a_server_is_off_lends_its_share` in `tests/faults/test_idle_shares.py` is expected to fail.
+**Test.** `test_a_gateway_that_reboots_while_a_server_is_off_lends_its_share` in `tests/faults/test_idle_shares.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** `Weigher::weigh_connection` asks the gateway's own record of bans, which does not follow the list.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](bans-that-could-not-be-lifted.md).
 
-**Test.** `test_an_address_is_served_again_once_its_ban_is_removed` in tests/faults/test_lifted_bans.py is expected to fail.
+**Test.** `test_an_address_is_served_again_once_its_ban_is_removed` in tests/faults/test_lifted_bans.py.

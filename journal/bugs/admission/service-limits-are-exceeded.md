@@ -4,6 +4,6 @@
 
 **Cause.** The bucket saves a whole second's tokens on top of the rate. A request that times out gives up its place.
 
-**Fix.** It is not fixed yet.
+**Fix.** See [the fix and its cost](service-limits-too-high-and-too-low.md).
 
-**Test.** `test_max_rps_bounds_every_second` and `test_max_in_flight_holds_when_requests_time_out` in `tests/faults/test_service_limits.py` are expected to fail.
+**Test.** `test_max_rps_bounds_every_second` and `test_max_in_flight_holds_when_requests_time_out` in `tests/faults/test_service_limits.py`.
