@@ -36,6 +36,9 @@ class SupervisorEnd {
   [[nodiscard]] size_t hosts() const { return own_shard_.hosts(); }
   /// Open at this moment, over all shards.
   [[nodiscard]] size_t connections() const { return std::max(counts_[Counts::kConnections], 0); }
+  [[nodiscard]] int in_flight(std::string_view service) const {
+    return counts_[Counts::in_flight_for(counts_.number_of(service))];
+  }
 
  private:
   void listen_to_mesh();

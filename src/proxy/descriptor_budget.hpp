@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 
 namespace seawall::proxy {
@@ -14,5 +15,11 @@ struct DescriptorBudget {
   /// A shard holds more than `connections` where the machine has no cores for more shards.
   [[nodiscard]] size_t max_connections() const { return 2 * connections; }
 };
+
+/// What other services cannot have of `all` descriptors for applications. Half are divided evenly, and any
+/// service may use the rest.
+inline double kept_for_a_service(double all, size_t services, double in_use) {
+  return std::max(all / 2 / static_cast<double>(services), in_use);
+}
 
 }  // namespace seawall::proxy

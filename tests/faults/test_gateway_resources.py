@@ -30,7 +30,6 @@ def try_websocket(mesh, **settings):
     return int(sock.recv(4096)[9:12]), sock
 
 
-@pytest.mark.open_bug("the descriptors are divided equally among the services, whatever each uses")
 def test_idle_services_leave_a_busy_one_its_requests_in_flight():
     mesh = Mesh(services=[Service()] + [Service(f"idle-{n}", 1000 + n, (8081,)) for n in range(15)],
                 extra="[gateway]\nworkers = 1\nmax_connections = 1000\n")
@@ -38,8 +37,7 @@ def test_idle_services_leave_a_busy_one_its_requests_in_flight():
     start_gateway_behind(mesh, "prlimit --nofile=1000")
     websockets = [try_websocket(mesh) for _ in range(40)]
     statuses = collections.Counter(status for status, _ in websockets)
-    with excused_if(set(statuses) == {101, 503} and statuses[101] >= 12):
-        assert statuses[101] == 40
+    assert statuses[101] == 40
 
 
 @pytest.mark.open_bug("all shards' sockets to applications must pass through the supervisor's descriptors")

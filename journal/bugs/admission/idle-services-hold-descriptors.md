@@ -1,9 +1,11 @@
-# Idle services took a busy one's requests in flight
+# Idle services kept a busy one's descriptors
 
-**Found by** a model tester. A gateway had 64 services, of which 63 were idle. It refused 939 of 1,500 WebSockets.
+**Found by** a model tester. With 63 of 64 services idle, 939 of 1,500 WebSockets got 503.
 
-**Cause.** The descriptors are divided equally among the services and the shards, whatever each uses.
+**Cause.** The descriptors for applications were divided evenly among the services.
 
-**Fix.** It is not fixed yet.
+**Fix.** Only half are, and any service may use the rest.
 
-**Test.** `test_idle_services_leave_a_busy_one_its_requests_in_flight` in `tests/faults/test_gateway_resources.py` is expected to fail. It lowers the limit on descriptors.
+**Cost.** A service is sure of half as many as before.
+
+**Test.** `test_idle_services_leave_a_busy_one_its_requests_in_flight`.

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <systemd/sd-daemon.h>
 
+#include <numeric>
+
 #include "base/error.hpp"
 #include "gateway/partners.hpp"
 #include "gateway/supervisor/certificate_flaws.hpp"
@@ -299,11 +301,17 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   // Guests use its share while it waits for its own clients, and are no reason to wait.
   const bool stays = !drain_ || admission_.connections() > 0;
   // Connections are not spread quite evenly over the shards, and some rest in their pools.
-  const double descriptors = 0.8 * shards_.size() * proxy::DescriptorBudget::of_this_process().applications /
-                             std::max<size_t>(healthy.size(), 1);
+  const double descriptors = 0.8 * shards_.size() * proxy::DescriptorBudget::of_this_process().applications;
+  std::vector<double> kept;
+  kept.reserve(healthy.size());
+  for (const proxy::wire::Service& service : setup_.services())
+    kept.push_back(
+        proxy::kept_for_a_service(descriptors, setup_.services_size(), admission_.in_flight(service.name())));
+  const double left = descriptors - std::reduce(kept.begin(), kept.end());
   static const size_t ports = count_local_ports();
   std::vector<double> places = places_by_ports(setup_, ports);
-  for (double& of_service : places) of_service = std::min(of_service, descriptors);
+  for (size_t index = 0; index < places.size(); ++index)
+    places[index] = std::min(places[index], kept[index] + std::max(left, 0.0));
   admission_.supervisor().set_conditions(
       {.healthy = healthy,
        .places = std::move(places),

@@ -194,7 +194,7 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, U
     link.sent_ahead = 0;
     if (link.stream && protocol == Protocol::http1 && !use.first_byte.empty())
       co_await send_ahead(fiber, member, link, use);
-    if (!link.stream && connections() < max_connections_ && (tried.empty() || now < deadline)) {
+    if (!link.stream && !is_too_many(connections() + 1) && (tried.empty() || now < deadline)) {
       // Those that are as likely to answer share the time.
       const auto rivals = std::ranges::count_if(members_, [&](const Member& other) {
         return other.health == member.health && std::ranges::count(tried, &other) == 0;

@@ -126,8 +126,11 @@ class Pool {
   /// Whether the applications say that they have read a request, before they answer it.
   [[nodiscard]] bool confirms_early() const { return expects_continue_ || protocol_ == Protocol::http2; }
   [[nodiscard]] size_t connections() const;
-  [[nodiscard]] bool is_half_used() const { return 2 * connections() > max_connections_; }
-  [[nodiscard]] bool is_mostly_used() const { return 4 * connections() > 3 * max_connections_; }
+  [[nodiscard]] bool is_half_used() const { return is_too_many(2 * connections()); }
+  [[nodiscard]] bool is_mostly_used() const { return is_too_many((4 * connections() + 2) / 3); }
+
+  /// The descriptors that no service has or is owed. It may use them beyond `max_connections`.
+  std::function<size_t()> count_spare = [] { return 0; };
 
   /// Its result is to be given to on_trial().
   std::function<void(const Endpoint& application)> request_trial;
@@ -157,6 +160,9 @@ class Pool {
   };
 
   std::shared_ptr<Load> load_of(const Endpoint& application);
+  [[nodiscard]] bool is_too_many(size_t count) const {
+    return count > max_connections_ && count > std::max(max_connections_, connections()) + count_spare();
+  }
   void deal_turns(Instant now);
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   static void end_trial(Member& member, Instant now);

@@ -96,12 +96,20 @@ void Server::set_up(const wire::Setup& setup) {
   context_.application_timeout = from_seconds(setup.application_timeout_s());
   context_.access_log.open(setup.access_log());
   set_up_hiding(setup);
-  const size_t connections_each = DescriptorBudget::of_this_process().applications / setup.services_size();
+  const auto descriptors = static_cast<double>(DescriptorBudget::of_this_process().applications);
+  const auto connections_each =
+      static_cast<size_t>(kept_for_a_service(descriptors, setup.services_size(), 1));
   const auto before = std::exchange(services_, {});
   absl::flat_hash_map<const Service*, std::shared_ptr<Service>> successors;
   std::map<Endpoint, std::shared_ptr<Service>> by_endpoint;
   for (const wire::Service& declared : setup.services()) {
     const auto service = services_[declared.name()] = make_service(declared, connections_each);
+    service->pool.count_spare = [this, descriptors] {
+      double left = descriptors;
+      for (const auto& [name, each] : services_)
+        left -= std::floor(kept_for_a_service(descriptors, services_.size(), each->pool.connections()));
+      return static_cast<size_t>(std::max(left, 0.0));
+    };
     for (const Endpoint& endpoint : service->endpoints) {
       if (!service->passthrough) by_endpoint[endpoint] = service;
     }
