@@ -1,4 +1,5 @@
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -56,6 +57,49 @@ class ChanceMagics : public testing::Test {
     }
   }
 
+  /// Each x of the shape becomes a letter of the alphabet.
+  std::string fill(std::string shape, std::string_view alphabet) {
+    for (char& letter : shape) letter = letter == 'x' ? draw(alphabet, 1)[0] : letter;
+    return shape;
+  }
+
+  std::string bytes(size_t count) {
+    std::string drawn;
+    while (drawn.size() < count) drawn += static_cast<char>(random());
+    return drawn;
+  }
+
+  std::string jwt(size_t signature_bytes) {
+    const std::string claims = fill(R"({"sub":"xxxxxxxxxxxxxxxx","jti":"xxxxxxxxxxxxxxxxxxxxxx"})", base62);
+    return absl::WebSafeBase64Escape(R"({"alg":"RS256","typ":"JWT"})") + "." +
+           absl::WebSafeBase64Escape(claims) + "." + absl::WebSafeBase64Escape(bytes(signature_bytes));
+  }
+
+  std::array<std::string, 20> draw_usual_ids() {
+    const std::string& hex = alphabets[1];
+    const std::string digits = hex.substr(0, 10);
+    return {fill("xxxxxxxx-xxxx-4xxx-xxxx-xxxxxxxxxxxx", hex),
+            fill("{xxxxxxxx-xxxx-4xxx-xxxx-xxxxxxxxxxxx}", digits + "ABCDEF"),
+            fill("00-xxxxxxxxxxxxxxxxxxxxxxxxxxxxxxxx-xxxxxxxxxxxxxxxx-01", hex),
+            fill("xx:xx:xx:xx:xx:xx:xx:xx:xx:xx:xx:xx:xx:xx:xx:xx", hex),
+            fill("xxx-xxxxxxx-xxxxxxx", digits),
+            fill("xxx.xxx.xxx-xx", digits),
+            draw(digits, 6 + random() % 14),
+            draw(hex, 24),
+            draw(hex, 64),
+            draw(alphabets[0], 26),
+            draw(base62, 27),
+            "pi_" + draw(base62, 24),
+            draw(alphabets[4], 21),
+            absl::Base64Escape(bytes(16 + random() % 49)),
+            absl::Base64Escape(bytes(256)),
+            absl::WebSafeBase64Escape(bytes(16 + random() % 49)),
+            absl::StrReplaceAll(absl::Base64Escape(bytes(64)), {{"+", "%2B"}, {"/", "%2F"}, {"=", "%3D"}}),
+            absl::StrReplaceAll(absl::Base64Escape(bytes(64)), {{"+", "\\u002B"}, {"/", "\\/"}}),
+            jwt(32),
+            jwt(256)};
+  }
+
   std::mt19937_64 random{1};
   const std::string base62{base64::kAlphanumerics};
   const std::array<std::string, 5> alphabets = {"0123456789ABCDEFGHJKMNPQRSTVWXYZ", "0123456789abcdef",
@@ -90,6 +134,30 @@ TEST_F(ChanceMagics, TokensOfTheUsualKindsPass) {
       body += is_grpc ? std::string{0, 0, 0, 0, static_cast<char>(field.size())} + field : '"' + word + "\",";
     }
     ASSERT_TRUE(passes(body, page % 3 == 0 ? 1 + random() % 2000 : SIZE_MAX)) << absl::CEscape(body);
+  }
+}
+
+// 100,000 of them. Each round of --gtest_repeat draws new ones.
+TEST_F(ChanceMagics, UsualIdsAndTokensPassInBodiesAndHeaders) {
+  static std::uint64_t round = 0;
+  random.seed(++round);
+  Hider::Addresses addresses;
+  for (const char* text : {"10.0.0.4", "172.16.5.9", "192.168.1.20", "203.0.113.7", "fd00::4", "2001:db8::7"})
+    addresses.known.push_back(*IpAddress::parse(text));
+  hider = Hider(addresses);
+  for (int page = 0; page < 5000; ++page) {
+    std::string body = "{";
+    std::vector<Field> fields;
+    for (const std::string& id : draw_usual_ids()) {
+      body += R"("id":")" + id + "\",";
+      fields.push_back(page % 2 == 0 ? Field{"Request-Id", id} : Field{"Set-Cookie", "s=" + id + "; Secure"});
+    }
+    body.back() = '}';
+    ASSERT_TRUE(passes(body, page % 4 == 0 ? 1 + random() % 500 : SIZE_MAX)) << body;
+    TextMasker masker(hider, viewer);
+    masker.options.is_field = true;
+    masker.mask(fields);
+    ASSERT_FALSE(masker.has_changed() || masker.is_spoiled()) << body;
   }
 }
 
