@@ -14,11 +14,13 @@ from pathlib import Path
 import pytest
 
 from rig.application import pay
-from rig.client import request_bytes, tally
-from rig.mesh import Mesh
+from rig.certificates import certificate
+from rig.client import request_bytes, tally, tls_context
+from rig.mesh import Mesh, Service
 from rig.shell import background, paced, require, sh, spawn, until
 
 ATTACKER = "100.90.0.2"
+ONE_SHARD = "[gateway]\nworkers = 1\n"
 NGINX = """
 daemon off; user root; pid pid; error_log stderr;
 events { worker_connections 4096; }
@@ -106,6 +108,27 @@ def test_a_flood_that_is_costly_to_read_makes_nobody_late(kind):
     try:
         time.sleep(8)
         assert_payments_are_on_time(mesh, "pay")
+    finally:
+        is_over.set()
+
+
+def test_a_strangers_long_chains_of_certificates_make_nobody_late():
+    banks = Service("banks", 8443, tls="tls", lines=f'client_ca = "{certificate("ca", authority=True)}"', servers=(8081,))
+    mesh, is_over = Mesh(services=[Service(port=443, tls="tls"), banks], extra=ONE_SHARD).up(), threading.Event()
+    certificate("stranger")
+    Path("stranger.pem").write_text(Path("stranger.pem").read_text() * 220)
+    tls = tls_context("tls", "stranger")
+
+    def flood():
+        while not is_over.wait(0.5):
+            with contextlib.suppress(OSError), mesh.client(ATTACKER, service=1, tls=tls).connect(30) as link:
+                link.recv(1)
+    for _ in range(80):
+        background(flood)
+    try:
+        time.sleep(1)
+        for name in ("first", "second"):
+            assert_payments_are_on_time(mesh, name)
     finally:
         is_over.set()
 

@@ -6,6 +6,7 @@
 #include "proxy/request/exchange.hpp"
 #include "proxy/request/websocket.hpp"
 #include "proxy/tls/hello_reader.hpp"
+#include "proxy/worker/handshake_work.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -267,11 +268,14 @@ Task<std::optional<Ending>> Connection::shake_hands() {
   } else if (service().tls) {
     if (const auto ending = co_await start_tls_by_name()) co_return ending;
   }
-  while (true) {
-    const Io result = co_await client_.handshake(Clock::now() + 1s);
+  HandshakeWork work(context_.pacer, fiber_, source_of(client_address_));
+  for (Instant next_check = Clock::now() + 1s;;) {
+    const Io result = work.advance(client_);
     if (result == Io::done) co_return std::nullopt;
     if (result != Io::blocked) co_return Ending::tls_failed;
+    if (co_await fiber_.wait(next_check)) continue;
     if (const auto ending = reason_to_leave(Clock::now())) co_return ending;
+    next_check = Clock::now() + 1s;
   }
 }
 

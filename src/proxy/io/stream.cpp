@@ -45,10 +45,14 @@ void Stream::start_tls(TlsSession tls) {
   input.consume(input.view().size());
 }
 
+Io Stream::try_handshake() {
+  const Io result = transport_->awaits_turn() ? Io::blocked : transport_->connected();
+  return result == Io::done && tls_ ? tls_->shake_hands(input.for_appending()) : result;
+}
+
 Task<Io> Stream::handshake(Instant deadline) {
   while (true) {
-    Io result = transport_->awaits_turn() ? Io::blocked : transport_->connected();
-    if (result == Io::done && tls_) result = tls_->shake_hands(input.for_appending());
+    const Io result = try_handshake();
     if (result != Io::blocked || !co_await fiber().wait(deadline)) co_return result;
   }
 }

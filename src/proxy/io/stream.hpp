@@ -49,6 +49,7 @@ class Stream {
   void start_tls(TlsSession tls);
   /// Waits for TCP to connect, and then for TLS.
   Task<Io> handshake(Instant deadline);
+  Io try_handshake();
 
   /// Adds what has arrived, up to kReadBytes, to `input`.
   Io try_receive();

@@ -8,7 +8,24 @@ bool is_inflated(const BodyMasker& body) {
   return body.decoded_bytes() > (size_t{1} << 20) + 100 * body.input_bytes();
 }
 
+/// A client that has only closed its side may still be reading.
+bool may_have_left(IncomingRequest& request) {
+  return request.is_abandoned() || request.connection().is_closing();
+}
+
 }  // namespace
+
+PacedSearch::~PacedSearch() {
+  constexpr Duration kNotableWork = 200us;
+  if (!is_done_ || (whole_work_ > kNotableWork && may_have_left(request_)))
+    request_.pace().charge_in_full(whole_work_);
+}
+
+Task<> PacedSearch::discard(size_t bytes) {
+  constexpr Duration kReadOfAByte = 2ns;
+  request_.pace().charge(static_cast<Duration::rep>(bytes) * kReadOfAByte);
+  while (request_.pace().must_wait()) co_await fiber_.wait(Fiber::kNever);
+}
 
 Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept, bool is_skipped) {
   using Step = BodyMasker::Step;
@@ -16,21 +33,22 @@ Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept, bool is
   if (worked_ && !pace.must_wait() && !pace.is_in_slice() && request_.stream().must_give_way(*worked_))
     co_await fiber_.wait(Fiber::kNever);
   while (pace.must_wait()) {
-    // A client that has only closed its side may still be reading.
-    const bool may_have_left = request_.is_abandoned() || request_.connection().is_closing();
-    if ((request_.is_abandoned() && !is_kept) || (may_have_left && is_inflated(body) && pace.has_company())) {
+    if ((request_.is_abandoned() && !is_kept) ||
+        (is_inflated(body) && may_have_left(request_) && pace.has_company())) {
       pace.unlink();
       co_return Step::failed;
     }
     co_await fiber_.wait(Fiber::kNever);
   }
-  if (!is_skipped && body.input_bytes() > earned_bytes_) pace.earn(body.input_bytes() - earned_bytes_);
+  if (!is_skipped && !request_.is_abandoned() && body.input_bytes() > earned_bytes_)
+    pace.earn(body.input_bytes() - earned_bytes_);
   earned_bytes_ = body.input_bytes();
   const Instant began = Clock::now();
   const Step step = body.step();
   const Duration worked = Clock::now() - began;
   pace.charge(worked);
-  unfinished_work_ = step == Step::done ? Duration() : unfinished_work_ + worked;
+  whole_work_ += worked;
+  is_done_ = step == Step::done;
   worked_ = step == Step::went_on ? std::optional(worked) : std::nullopt;
   co_return step;
 }

@@ -188,6 +188,7 @@ Task<Trouble> Relay::withhold() {
     const Instant until = give_up_at();
     if (Clock::now() >= until || co_await call_.read_more(until, patience(), false) != Io::done)
       co_return kWithheld;
+    co_await search_.discard(call_.answer().body().size());
     take_body();
   }
   if (reads_on()) co_await call_.finish_upload();

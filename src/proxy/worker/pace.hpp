@@ -17,7 +17,7 @@ namespace seawall::proxy {
 
 class Pacer;
 
-/// One request's account.
+/// The account of one request, or of one handshake.
 class Pace
     : public boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
@@ -28,6 +28,8 @@ class Pace
   /// A part of a body has come, and the usual work on it is free.
   void earn(size_t bytes);
   void charge(Duration worked);
+  /// Whatever it has earned.
+  void charge_in_full(Duration worked);
   /// The gateway answers it, so the cap does not bound how many such come, and its usual work is not free.
   void charge_own_answer();
   /// Whether a slice is running, which ends by itself.
