@@ -22,7 +22,6 @@ def refund(client):
     return client.ask("/refund", headers={"Authorization": "Bearer one"}).status == 200
 
 
-@pytest.mark.open_bug("a limit's meters are neither handed over nor sent to a gateway that starts")
 def test_a_daily_limit_outlasts_the_restart_of_one_gateway():
     def spend():
         client = mesh.client_of("a1")
@@ -31,19 +30,31 @@ def test_a_daily_limit_outlasts_the_restart_of_one_gateway():
     require(spend() == 10, "the limit does not work")
     mesh.must("restart a1")
     mesh.await_service()
-    more = spend()
-    with excused_if(more <= 10):
-        assert more == 0
+    assert spend() == 0
 
 
-@pytest.mark.open_bug("a limit starts with its whole number, and earns that again during the period")
+@pytest.mark.parametrize("is_alone", [True, False], ids=["restart_of_the_only_gateway", "crash"])
+def test_a_daily_limit_keeps_what_is_left_of_it(is_alone):
+    mesh = start("1d", None if is_alone else {"a": ["a1"], "b": ["b1"], "c": ["c1"]})
+    client = mesh.client_of("a1")
+    require(all(refund(client) for _ in range(6)), "the limit does not work")
+    time.sleep(1)
+    if is_alone:
+        mesh.must("restart a1")
+    else:
+        mesh.kill("a1")
+        mesh.start("a1")
+    mesh.await_service()
+    client = mesh.client_of("a1")
+    assert sum(refund(client) for _ in range(15)) == 4
+
+
 def test_a_limit_passes_no_more_than_its_number_in_one_period():
     client, passed = start("10s").client(), 0
     end = now() + 9
     while now() < end:
         passed += refund(client) and now() < end
-    with excused_if(passed < 20):
-        assert passed <= 10
+    assert passed <= 10
 
 
 @pytest.mark.open_bug("a rule's refusals are counted with those for want of room")

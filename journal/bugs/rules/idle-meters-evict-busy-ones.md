@@ -4,6 +4,9 @@
 
 **Cause.** `RuleMeters` evicts the meter that is paid off soonest. One request under a daily limit owes more time than a full short limit, so two busy values in one set reset each other.
 
-**Fix.** It is not fixed yet.
+**Fix.** The meter that has used the smallest share of its limit gives way. That alone fails beside a limit of one a day, where every idle value has used it all.
+So a set now has 16 meters, of which the 7 that were asked last are spared.
 
-**Test.** `RuleMeters.IdleValuesOfOneLimitDoNotFreeTheBusyOnesOfAnother` is expected to fail.
+**Cost.** A full table takes 75 MB in place of 3 MB. Only the sets in use take memory.
+
+**Test.** `RuleMeters.*`.

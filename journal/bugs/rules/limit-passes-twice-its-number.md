@@ -4,6 +4,9 @@
 
 **Cause.** The bucket starts with the whole number, and earns that again during the period.
 
-**Fix.** It is not fixed yet.
+**Fix.** A meter counts requests in a sliding window, in 32 batches. A batch counts until a period after its last request.
+A fixed window would pass twice the number around its edge, and a time for each request would take unbounded memory.
 
-**Test.** `test_a_limit_passes_no_more_than_its_number_in_one_period` in `tests/faults/test_limit_periods.py` is expected to fail.
+**Cost.** A client that sends steadily at over 96% of a limit can be refused. While a gateway of 0.4.0 remains, newer ones count its spending only for values that they have seen themselves.
+
+**Test.** `test_a_limit_passes_no_more_than_its_number_in_one_period` in `tests/faults/test_limit_periods.py`, and `LimitMeter.*`.

@@ -15,8 +15,8 @@ Only the chosen design was built. The others were rejected by reasoning, and hav
 | How gateways get them | From the log that they already relay. Request rules sort under `0.0.0.0/0`, so a gateway stops reading a version at the first other source | Sending them whole, like partners, is not covered by a version's acknowledgement |
 | Patterns | `*` alone, as one `memmem` for each piece | RE2 is linear too, but its factor and memory depend on the pattern, and paths and agents need no more than `*` |
 | `..` in a path | It meets every path condition that restricts, and none that allows | Resolving it picks one reading. `/v1/tokens//..` is `/v1/tokens/` by RFC 3986, and `/v1/` once slashes are merged. `/v1/a%2fb/../tokens` depends on whether decoding comes first |
-| Limits across shards | One word of shared memory for each value, by the generic cell rate algorithm | A share for each shard gives a client with one connection only that share |
-| Limits across gateways | Each reports what it spent every 100 ms, and the others add it to their debt | Asking an owner adds a round trip to each request, and fails with the owner. Equal shares starve a client that uses one gateway |
+| Limits across shards | A [sliding window](../../bugs/rules/limit-passes-twice-its-number.md) in shared memory for each value | A share for each shard gives a client with one connection only that share |
+| Limits across gateways | Each reports what it spent every 100 ms, and the others add it to their count | Asking an owner adds a round trip to each request, and fails with the owner. Equal shares starve a client that uses one gateway |
 | Countries and AS numbers | `rules sync --select` turns them into a list of prefixes, which sites drop | A lookup at gateways could combine them with a path. But every gateway would need the same file, outside the log's versions, and the traffic would still reach it |
 | Credentials | Rules take only the keyed digest, which a gateway computes | Digesting at the controller would need the gateways' secret there, and the audit trail keeps a write's first line as it was sent |
 

@@ -36,8 +36,7 @@ struct RequestJudge::Rule {
   std::vector<RequestFacts::Condition> conditions;
   std::optional<rules::RequestField> per;
   std::uint64_t digest = 0;
-  std::int64_t cost_ns = 0;  ///< Of one request.
-  std::int64_t allowance_ns = 0;
+  Limit limit;
   RuleMeters::Counts* counts = nullptr;
 };
 
@@ -52,14 +51,11 @@ void RequestJudge::set_rules(const wire::RequestRules& rules, const UniqueFd& me
   for (const auto& [text, index] : rules.counts_by_rule()) {
     const rules::Record record = rules::parse_change(text);
     const auto match = rules::RequestMatch::parse(record.request.text());
-    const std::int64_t rate = std::max(record.rule.rate_pps, 1U);
-    const std::int64_t cost_ns = match.period_s * (1s / 1ns) / rate;
     rules_.push_back({.action = record.rule.action,
                       .conditions = {match.conditions.begin(), match.conditions.end()},
                       .per = match.per,
                       .digest = key.digest(text),
-                      .cost_ns = cost_ns,
-                      .allowance_ns = cost_ns * rate,
+                      .limit = {std::max(record.rule.rate_pps, 1U), match.period_s},
                       .counts = &meters_->counts.at(index)});
   }
   std::ranges::sort(rules_, {}, [](const Rule& rule) { return std::pair(rule.action, rule.digest); });
@@ -77,7 +73,6 @@ void RequestJudge::set_rules(const wire::RequestRules& rules, const UniqueFd& me
 std::optional<proxy::Refusal> RequestJudge::judge(const proxy::Query& query, bool is_spared, Instant now) {
   if (!is_new_request(query)) return std::nullopt;
   if (are_stale_ && !is_spared) return proxy::Refusal::gateway_busy;
-  const std::int64_t now_ns = RuleMeters::nanoseconds(now);
   RequestFacts facts(query, key_, restricted_accounts_);
   std::optional<proxy::Refusal> refusal;
   const auto refuse = [&](const Rule& rule) {
@@ -85,7 +80,7 @@ std::optional<proxy::Refusal> RequestJudge::judge(const proxy::Query& query, boo
     refusal = rule.action == Action::drop ? proxy::Refusal::blocked : proxy::Refusal::rate_limited;
   };
   // No limit is spent until all are known to have room.
-  absl::InlinedVector<std::pair<const Rule*, RuleMeters::Meter*>, 8> limits;
+  absl::InlinedVector<std::pair<const Rule*, LimitMeter*>, 8> limits;
   for (const Rule& rule : rules_) {
     const auto holds = [&](const RequestFacts::Condition& one) {
       return facts.meet(one, rule.action == Action::allow);
@@ -98,21 +93,16 @@ std::optional<proxy::Refusal> RequestJudge::judge(const proxy::Query& query, boo
       const std::uint64_t digest =
           names_certificate(rule.conditions, query, key_) ? std::rotl(rule.digest, 1) : rule.digest;
       const auto has_room = [&](std::uint64_t value) {
-        RuleMeters::Meter& meter = meters_->meter_for(digest ^ value);
+        LimitMeter& meter = meters_->meter_for(digest ^ value, rule.limit, now);
         limits.emplace_back(&rule, &meter);
-        return meter.debt(now_ns) <= rule.allowance_ns - rule.cost_ns;
+        return meter.has_room(now);
       };
       if (rule.per ? std::ranges::all_of(facts.digests_of(*rule.per), has_room) : has_room(0)) continue;
     }
     refuse(rule);
   }
   for (const auto& [rule, meter] : limits) {
-    if (refusal) break;
-    if (meter->spend(rule->cost_ns, rule->allowance_ns, now_ns)) {
-      meter->untold += rule->cost_ns;
-    } else {
-      refuse(*rule);
-    }
+    if (!refusal && !meters_->spend(*meter, now)) refuse(*rule);
   }
   return refusal;
 }

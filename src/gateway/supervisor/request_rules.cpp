@@ -13,27 +13,23 @@ namespace seawall::gateway {
 namespace {
 
 constexpr Duration kPeriod = 100ms;
-constexpr size_t kMostTold = 2048;
-constexpr size_t kMostBacklogBytes = size_t{256} << 10;
-/// Only keeps sums from overflowing.
-constexpr std::int64_t kMostDebtNs = 24h * 365 / 1ns;
 
 }  // namespace
 
 RequestRules::RequestRules(node::Node& node, rollout::GatewayEnd& log, ipc::ShardPool& shards)
-    : mesh_(node.mesh()),
-      log_(log),
+    : log_(log),
       shards_(shards),
       meters_(*reinterpret_cast<RuleMeters*>(memory_.bytes().data())),
-      ticker_(node.loop(), kPeriod, [this](Instant) {
+      sharing_(node, meters_),
+      ticker_(node.loop(), kPeriod, [this](Instant now) {
         if (follow_log()) {
           for (size_t shard = 0; shard < shards_.size(); ++shard) brief(shard);
         }
-        tell_spending();
+        sharing_.tell(now);
       }) {
   follow_log();
   shards.on_start([this](ipc::ShardId shard) { brief(shard.index); });
-  log.on_spending([this](ByteView message) { hear_spending(message); });
+  log.on_spending([this](ByteView message) { sharing_.hear(message, Clock::now()); });
   node.add_metrics([this](node::Metrics& metrics) { collect(metrics); });
   node.api().add("GET", "/v1/request-rules", [this](const http::Request&, const http::Respond& respond) {
     respond(http::Response::json(status()));
@@ -73,44 +69,6 @@ void RequestRules::brief(size_t shard) {
   wire::Orders orders;
   *orders.mutable_request_rules() = rules_;
   shards_.send(shard, ipc::Subject::proxy, orders.SerializeAsString(), {memory_.fd()});
-}
-
-void RequestRules::tell_spending() {
-  const auto is_limit = [](const rules::Record& record) {
-    return record.rule.action == rules::Action::limit;
-  };
-  if (std::ranges::none_of(records_, is_limit)) return;
-  std::vector<std::pair<std::int64_t, RuleMeters::Meter*>> spent;
-  for (auto& set : meters_.sets) {
-    for (RuleMeters::Meter& meter : set) {
-      if (const std::int64_t cost = meter.untold; cost > 0) spent.emplace_back(cost, &meter);
-    }
-  }
-  if (spent.empty()) return;
-  if (spent.size() > kMostTold) {  // The smaller sums wait for a later turn.
-    std::ranges::nth_element(spent, spent.begin() + kMostTold, std::greater());
-    spent.resize(kMostTold);
-  }
-  wire::Spending spending;
-  for (const auto& [cost, meter] : spent) {
-    spending.add_keys(meter->key);
-    spending.add_costs_ns(meter->untold.exchange(0));
-  }
-  const std::string message = spending.SerializeAsString();
-  for (const mesh::Peer& peer : mesh_.peers(config::Role::gateway)) {
-    if (peer.reachable && mesh_.backlog_bytes(peer.id, mesh::Topic::abuse) < kMostBacklogBytes)
-      mesh_.send_message(peer.id, mesh::Topic::abuse, as_bytes(message));
-  }
-}
-
-void RequestRules::hear_spending(ByteView message) {
-  const auto spending = mesh::decode<wire::Spending>(message);
-  if (!spending || spending->keys_size() != spending->costs_ns_size()) return;
-  const std::int64_t now = RuleMeters::nanoseconds(Clock::now());
-  for (int i = 0; i < spending->keys_size(); ++i) {
-    const auto cost = static_cast<std::int64_t>(std::min<std::uint64_t>(spending->costs_ns(i), kMostDebtNs));
-    meters_.meter_for(spending->keys(i)).spend(cost, kMostDebtNs, now);
-  }
 }
 
 http::Json RequestRules::status() const {

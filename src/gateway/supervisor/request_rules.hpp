@@ -1,9 +1,8 @@
-// A supervisor's part in request rules. It hands them to the shards, tells the other gateways what has been
-// used of each limit, and reports the counts.
+// A supervisor's part in request rules. It hands them to the shards, and reports the counts.
 #pragma once
 
 #include "gateway/request_rules.pb.h"
-#include "gateway/rule_meters.hpp"
+#include "gateway/supervisor/limit_sharing.hpp"
 #include "ipc/shard_pool.hpp"
 #include "ipc/shared_memory.hpp"
 #include "node/node.hpp"
@@ -20,16 +19,14 @@ class RequestRules {
   /// Returns whether the rules changed.
   bool follow_log();
   void brief(size_t shard);
-  void tell_spending();
-  void hear_spending(ByteView message);
   [[nodiscard]] http::Json status() const;
   void collect(node::Metrics& metrics) const;
 
-  mesh::Mesh& mesh_;
   const rollout::GatewayEnd& log_;
   ipc::ShardPool& shards_;
   ipc::SharedMemory memory_{sizeof(RuleMeters), ipc::SharedMemory::Access::write};
   RuleMeters& meters_;
+  LimitSharing sharing_;
   std::vector<rules::Record> records_;
   wire::RequestRules rules_;
   Ticker ticker_;
