@@ -5,7 +5,6 @@
 
 #include "announce/bird_config.hpp"
 #include "announce/channel.hpp"
-#include "announce/farewells.hpp"
 #include "announce/keeper.pb.h"
 #include "base/error.hpp"
 #include "base/process.hpp"
@@ -43,6 +42,8 @@ class Announcer::Parts {
  public:
   Parts(Loop& loop, const config::MeshConfig& config, Options options, Legacy legacy)
       : wanted(std::move(legacy.wanted)),
+        filters(std::move(legacy.filters)),
+        farewells(std::move(legacy.farewells)),
         knows_sessions(!legacy.keeper),
         loop_(loop),
         config_(config),
@@ -93,6 +94,7 @@ class Announcer::Parts {
   Announcements wanted;
   std::set<std::string> barred;
   FiltersByNeighbour filters;
+  Farewells farewells;
   Abilities abilities;
   bool leaving = false;
   bool is_order_stuck = false;
@@ -150,7 +152,7 @@ class Announcer::Parts {
     wire::Order order;
     order.set_hold_until_ns(deadline_.time_since_epoch().count());
     const Instant now = Clock::now();
-    Announcements softened = farewells_.soften(site(), leaving ? silence() : wanted, now < deadline_, now);
+    Announcements softened = farewells.soften(site(), leaving ? silence() : wanted, now < deadline_, now);
     for (const std::string& neighbour : barred) softened[neighbour] = {.announced = false};
     configs_due_ |= std::exchange(announced_, softened) != softened;
     if (configs_due_) {
@@ -158,7 +160,7 @@ class Announcer::Parts {
                                               leaving ? FiltersByNeighbour{} : filters, abilities));
       order.set_silent_config(bird_config(config_, site(), passwords_, silence()));
     }
-    if (const auto end = farewells_.next_end()) retry_.set_no_later_than(*end);
+    if (const auto end = farewells.next_end()) retry_.set_no_later_than(*end);
     is_order_stuck = !send_on(channel_.get(), order);
     if (is_order_stuck) return retry_.set_no_later_than(now + 50ms);
     configs_due_ = false;
@@ -215,7 +217,6 @@ class Announcer::Parts {
   const config::MeshConfig& config_;
   Options options_;
   Passwords passwords_;
-  Farewells farewells_;
   Announcements announced_;
   bool inherited_;
   bool configs_due_ = false;
@@ -252,6 +253,10 @@ void Announcer::set_filters(FiltersByNeighbour filters) {
   if (filters == parts_->filters) return;
   parts_->filters = std::move(filters);
   parts_->send_configs();
+}
+
+const FiltersByNeighbour& Announcer::filters() const {
+  return parts_->filters;
 }
 
 void Announcer::leave() {
@@ -299,7 +304,7 @@ void Announcer::reconfigure(Families unserved) {
 }
 
 Announcer::Legacy Announcer::hand_over(Duration grace) {
-  return {parts_->hand_over(grace), parts_->wanted};
+  return {parts_->hand_over(grace), parts_->wanted, parts_->filters, parts_->farewells};
 }
 
 }  // namespace seawall::announce

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "announce/announcement.hpp"
+#include "announce/farewells.hpp"
 #include "announce/upstream_filter.hpp"
 #include "base/files.hpp"
 #include "base/loop.hpp"
@@ -22,6 +23,8 @@ class Announcer {
   struct Legacy {
     UniqueFd keeper;
     Announcements wanted;
+    FiltersByNeighbour filters;
+    Farewells farewells;
   };
 
   struct Options {
@@ -42,6 +45,7 @@ class Announcer {
   void bar(std::set<std::string> neighbours);
   /// What to ask of the neighbours that take Flowspec. The rules lapse with the hold.
   void set_filters(FiltersByNeighbour filters);
+  [[nodiscard]] const FiltersByNeighbour& filters() const;
   /// Withdraws from every neighbour for good, whatever is set.
   void leave();
 

@@ -9,6 +9,7 @@
 #include "announce/bird_config.hpp"
 #include "base/error.hpp"
 #include "ledger/voter/keeper.hpp"
+#include "node/disk_trial.hpp"
 #include "node/restart_check.hpp"
 #include "site/backhaul_guard.hpp"
 #include "site/carrier.hpp"
@@ -19,6 +20,7 @@ namespace seawall::site {
 namespace {
 
 constexpr Duration kGatePeriod = 200ms;
+constexpr Duration kDiskPollPeriod = 10ms;
 /// A stopping site serves on until no client has come for kQuietSpell, or routes have had time to settle.
 constexpr Duration kQuietSpell = 5s;
 constexpr Duration kLongestFarewell = 35s;
@@ -28,6 +30,8 @@ constexpr Duration kLongestRehearsal = 25s;
 constexpr Duration kBriefRehearsal = 2s;
 /// Between tries at a restart that the filter needs.
 constexpr Duration kRestAfterRehearsal = 5s;
+/// Several must fit into kHandoverGrace.
+constexpr Duration kLongestWrite = 2s;
 
 class Site {
  public:
@@ -41,7 +45,7 @@ class Site {
             [this] { apply_gate(Clock::now()); }),
         announcer_(node_.loop(), node_.config(), {node_.self().id, directories.runtime, program},
                    std::move(legacy.announcer)),
-        steering_(node_, steering_hooks(), announcer_.wanted()),
+        steering_(node_, steering_hooks(), announcer_.wanted(), announcer_.filters()),
         ticker_(node_.loop(), kGatePeriod, [this](Instant now) { tick(now); }),
         restart_signal_(node_.loop(), SIGUSR2) {
     admission::add_registry(node_);
@@ -128,8 +132,8 @@ class Site {
 
   /// Only a new process can make the filter's tables larger, or add those for IPv6.
   void restart_for_tables(Instant now) {
-    if (standby_ && !is_successor_) next_restart_ = now + kRestAfterRehearsal;
-    if (standby_ || is_making_way_ || farewell_ || now < next_restart_) return;
+    if (is_restarting() && !is_successor_) next_restart_ = now + kRestAfterRehearsal;
+    if (is_restarting() || is_making_way_ || farewell_ || now < next_restart_) return;
     try {
       lacks_rule_room_ |= carrier_.rule_room().take_wish_for_restart();
       if (!lacks_rule_room_ && !carrier_.dataplane().lacks_ipv6()) return;
@@ -207,12 +211,40 @@ class Site {
 
   void begin_handover() {
     if (farewell_) throw InputError("not restarting: the site is stopping");
-    if (standby_) throw InputError("not restarting: a restart is under way");
+    if (is_restarting()) throw InputError("not restarting: a restart is under way");
     if (::access(program_.c_str(), X_OK) != 0)
       throw InputError("not restarting: cannot run {}", program_.string());
     node::check_restart(node_.profile());
-    spdlog::info("handing over to {}", program_.string());
     handover_error_.clear();
+    awaits_disk_until_ = Clock::now() + node::DiskTrial::kPatience;
+    await_disk(Clock::now());
+  }
+
+  [[nodiscard]] bool is_restarting() const { return standby_ || awaits_disk_until_; }
+
+  /// A site that announces nothing has nothing to lose.
+  bool fears_disk(Instant now) { return holding_ && !disk_.passes(now); }
+
+  void await_disk(Instant now) {
+    const bool is_slow = fears_disk(now);
+    if (is_slow && now < *awaits_disk_until_) return disk_wait_.set(now + kDiskPollPeriod);
+    awaits_disk_until_.reset();
+    if (farewell_) return fail_handover("it was told to stop");
+    if (is_slow) return fail_handover(node::DiskTrial::kComplaint);
+    try {
+      start_standby();
+    } catch (const Error& error) {
+      fail_handover(error.what());
+    }
+  }
+
+  void fail_handover(std::string why) {
+    handover_error_ = std::move(why);
+    spdlog::error("not restarting: {}", handover_error_);
+  }
+
+  void start_standby() {
+    spdlog::info("handing over to {}", program_.string());
     standby_ = std::make_unique<StandbyProcess>(program_, node_.directories());
     if (!carrier_.gate().is_ready()) return dismissal_.set(Clock::now() + kBriefRehearsal);
     join_traffic_pass(TrafficPass::Part::giver);
@@ -232,8 +264,7 @@ class Site {
     standby_.reset();
     if (carrier_.is_frozen() || has_rehearsed) return make_way();
     if (std::exchange(is_successor_, false)) return carrier_.attach(true);
-    handover_error_ = "the new program failed, or did not catch up; the old one serves on";
-    spdlog::error("not restarting: {}", handover_error_);
+    fail_handover("the new program failed, or did not catch up; the old one serves on");
   }
 
   void make_way() {
@@ -242,6 +273,9 @@ class Site {
     is_making_way_ = true;
     stop_.set(Clock::now() + 100ms);  // once the caller has its answer
   }
+
+  /// While the loop runs, the routes follow the standby's lease.
+  void stop(Instant now) { standby_&& fears_disk(now) ? stop_.set(now + kDiskPollPeriod) : node_.stop(); }
 
   void publish() {
     node_.add_needs([this] {
@@ -258,7 +292,7 @@ class Site {
       return needs;
     });
     node_.add_needs([this] { return announcer_.needs(); });
-    node_.add_need("the end of its restart", [this] { return standby_ == nullptr; });
+    node_.add_need("the end of its restart", [this] { return !is_restarting(); });
     node_.add_need("a restart, to serve IPv6", [this] { return !carrier_.dataplane().lacks_ipv6(); });
     node_.add_need("a restart that succeeds", [this] { return handover_error_.empty(); });
     node_.add_status("flows", [this] { return carrier_.tunnels().status(); });
@@ -278,7 +312,7 @@ class Site {
       }
       return http::Json{{"run", run_name()},
                         {"may_announce", holding_},
-                        {"handing_over", standby_ != nullptr},
+                        {"handing_over", is_restarting()},
                         {"handover_error", handover_error_},
                         {"sessions", sessions}};
     });
@@ -310,7 +344,10 @@ class Site {
   std::optional<TrafficPass> traffic_pass_;
   Ticker ticker_;
   asio::signal_set restart_signal_;
-  Timer stop_{node_.loop(), [this](Instant) { node_.stop(); }};
+  node::DiskTrial disk_{node_, kLongestWrite};
+  std::optional<Instant> awaits_disk_until_;
+  Timer disk_wait_{node_.loop(), [this](Instant now) { await_disk(now); }};
+  Timer stop_{node_.loop(), [this](Instant now) { stop(now); }};
   Timer dismissal_{node_.loop(), [this](Instant) { dismiss_standby(); }};
   bool holding_ = false;
   bool is_short_of_cpu_ = false;

@@ -236,6 +236,18 @@ def test_a_shard_that_dies_after_a_restart_does_not_get_its_connections_twice():
     assert client.ask().label == "reset"
 
 
+def test_clients_are_reset_at_once_when_a_dead_successor_is_started_again():
+    mesh = Mesh().up()
+    client = mesh.client_of("a1")
+    mesh.processes["a1"].send_signal(signal.SIGUSR2)
+    require(until(lambda: "others will be reset" in mesh.log("a1"), 30, 0.01), "nothing was handed over")
+    mesh.kill("a1")
+    mesh.start("a1")
+    mesh.await_service()
+    answer = client.ask(key="late", timeout=5)
+    assert answer.label == "reset" and mesh.runs("late") == 0
+
+
 @pytest.mark.open_bug("sites wait 30 s for a successor, since they cannot tell a slow one from a dead one")
 def test_clients_are_reset_if_the_successor_dies():
     mesh = Mesh(THREE).up()

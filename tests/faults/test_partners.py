@@ -1,11 +1,8 @@
 """A listed partner is served, whatever was restarted or banned before."""
 import time
 
-import pytest
-
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import background, paced, require, together, until
 
 PARTNER = "100.64.9.9"
@@ -29,7 +26,6 @@ def test_a_partner_goes_first_at_a_services_limit():
     assert statuses.count(200) >= 15
 
 
-@pytest.mark.open_bug("gateways tell a site their partners every 10 s, and not when it connects")
 def test_a_partner_gets_new_connections_after_a_sites_restart():
     def visit(_=None):
         return mesh.client(PARTNER).ask_once(timeout=30)
@@ -39,8 +35,7 @@ def test_a_partner_gets_new_connections_after_a_sites_restart():
     require(until(lambda: "refused" not in tally(paced(4, 2, visit)), 30), "the partner was refused before the restart")
     mesh.must("restart s1")
     refused = [turn for turn, answer in enumerate(paced(4, 14, visit)) if answer.failure == "refused"]
-    with excused_if(max(refused, default=0) < 4 * 13):
-        assert len(refused) == 0
+    assert len(refused) == 0
 
 
 def test_a_banned_merchant_is_served_once_it_is_a_partner():

@@ -1,14 +1,12 @@
-"""What a restart or a reload should keep, and does not."""
+"""What a restart or a reload must keep."""
 import time
 from pathlib import Path
 
-import pytest
 from test_slow_voters import with_slow_disk_at_a1
 
 from rig.client import Client, tally, tls_context
 from rig.mesh import Mesh, Service
 from rig.network import cut, heal, link
-from rig.open_bug import excused_if
 from rig.payers import Payers
 from rig.shell import now, require, sh, spawn, together, until
 from rig.sites import announced, flow_rules, take_flowspec
@@ -18,7 +16,6 @@ def begin_restart(mesh, name):
     return spawn("restart", f"{mesh.program} --config profiles/admin restart {name}")
 
 
-@pytest.mark.open_bug("a reload keeps only one former key for tickets, and a restart keeps none")
 def test_a_ticket_resumes_after_two_reloads_and_after_a_restart():
     def connect(session=None):
         client = Client(port=443)
@@ -32,11 +29,9 @@ def test_a_ticket_resumes_after_two_reloads_and_after_a_restart():
         change()
         mesh.await_service()
         has_resumed = connect(first.session).session_reused
-        with excused_if(name != "one reload"):
-            assert has_resumed, f"not after {name}"
+        assert has_resumed, f"not after {name}"
 
 
-@pytest.mark.open_bug("a site that missed a hand-over resets the clients that it saw lately")
 def test_a_site_that_missed_a_hand_over_resets_nobody():
     mesh = announced(Mesh(sites={"s1": [link(1)], "s2": [link(2)]}))
     mesh.router.force_route(1)
@@ -50,11 +45,9 @@ def test_a_site_that_missed_a_hand_over_resets_nobody():
     require(restart.wait(90) == 0, "the restart failed")
     mesh.await_service()
     answers = tally(together(lambda client: client.ask(timeout=30), clients))
-    with excused_if(set(answers) <= {"200", "reset"}):
-        assert answers == {"200": 20}
+    assert answers == {"200": 20}
 
 
-@pytest.mark.open_bug("a gateway stops serving, and then waits for its disk")
 def test_a_gateway_with_a_slow_disk_holds_its_clients_only_briefly_in_a_restart():
     mesh = with_slow_disk_at_a1({"a": ["a1"], "b": ["b1"], "c": ["c1"]})
     with Payers([mesh.client_of("a1") for _ in range(4)]) as payers:
@@ -65,12 +58,10 @@ def test_a_gateway_with_a_slow_disk_holds_its_clients_only_briefly_in_a_restart(
         Path("slow").unlink()
         restart.wait(90)
     longest = max(answer.took for answer in payers.answers.values())
-    with excused_if(longest < 30):  # TCP tries again after 13 and 26 s
-        assert longest < 6
+    assert longest < 6
     assert all(mesh.runs(key) <= 1 for key in payers.answers)
 
 
-@pytest.mark.open_bug("a site stops serving, and then waits for its disk past the hand-over's deadline")
 def test_a_site_whose_disk_hangs_keeps_its_routes_through_a_restart():
     mesh = Mesh()
     sh("truncate -s 200M disk; mkfs.ext4 -q disk; mount -o loop disk state-s1")
@@ -83,11 +74,9 @@ def test_a_site_whose_disk_hangs_keeps_its_routes_through_a_restart():
         has_withdrawn = until(lambda: not mesh.router.routes(), 28, 0.5)
     finally:
         sh("fsfreeze -u state-s1")
-    with excused_if(until(lambda: mesh.ask(timeout=2).status == 200, 90, 0.5)):
-        assert not has_withdrawn
+    assert not has_withdrawn
 
 
-@pytest.mark.open_bug("a site's successor does not inherit its Flowspec rules")
 def test_a_restart_keeps_the_flowspec_rules_at_the_neighbour():
     mesh = Mesh(sites={"s1": [link(1, flowspec_rules=50)]})
     take_flowspec(mesh)
@@ -96,11 +85,9 @@ def test_a_restart_keeps_the_flowspec_rules_at_the_neighbour():
     restart = begin_restart(mesh, "s1")
     were_withdrawn = until(lambda: not flow_rules(mesh), 10, 0.02)
     require(restart.wait(90) == 0, "the restart failed")
-    with excused_if(until(lambda: len(flow_rules(mesh)) == 5, 15)):
-        assert not were_withdrawn
+    assert not were_withdrawn
 
 
-@pytest.mark.open_bug("a site's successor does not inherit its graceful shutdowns")
 def test_a_restart_does_not_cut_a_graceful_shutdown_short():
     mesh = announced(Mesh(sites={"s1": [link(1, graceful_shutdown_s=20)], "s2": [link(2)]}))
     require(until(lambda: mesh.ctl("drain s1").code == 0, 30), "the drain was refused")
@@ -108,11 +95,9 @@ def test_a_restart_does_not_cut_a_graceful_shutdown_short():
     begin_restart(mesh, "s1")
     assert until(lambda: 1 not in mesh.router.routes(), 60)
     lasted = now() - began
-    with excused_if(2 in mesh.router.routes()):
-        assert lasted > 18
+    assert lasted > 18
 
 
-@pytest.mark.open_bug("a removed service keeps its place in the filter until the site restarts")
 def test_a_site_forgets_the_services_that_were_removed():
     def services(turn):
         return [Service()] + [Service(f"tenant-{n}", 1000 + 16 * turn + n) for n in range(16)]
@@ -122,6 +107,22 @@ def test_a_site_forgets_the_services_that_were_removed():
         mesh.init()
         mesh.reload("c-1", "a1")
         code, text = mesh.try_reload("s1")
-        with excused_if(turn == 3 and "counting those removed" in text):
-            assert code == 0 and until(lambda: mesh.client(service=16).ask_once(timeout=2).status == 200, 30), text
+        assert code == 0 and until(lambda: mesh.client(service=16).ask_once(timeout=2).status == 200, 30), text
     assert mesh.ask().status == 200
+
+
+def test_a_restart_refuses_a_bad_profile_although_another_services_server_is_down():
+    mesh = Mesh(services=[Service(), Service("web", 81, (8081,))]).up()
+    require(mesh.ask(key="paid").status == 200, "the payment failed")
+    accounts = '[gateway.service.payments]\naccount_header = "X-API-Key"\n'
+    mesh.extra = accounts + "former_account_header = []\n"
+    mesh.init()
+    mesh.reload()
+    mesh.extra = accounts
+    mesh.init()
+    mesh.install("a1")
+    mesh.application("a", 8081).stop()
+    require(until(lambda: mesh.local("a1")["lacks"], 20), "it stayed healthy")
+    code, text = mesh.ctl("restart a1")
+    assert code != 0 and "would refuse keyed requests" in text
+    assert mesh.ask(key="next").status == 200

@@ -4,6 +4,6 @@
 
 **Cause.** Gateways send the list of partners and regulars every 10 s, and not to a site that has just connected.
 
-**Fix.** It is not fixed yet.
+**Fix.** A gateway sends its last list at the start of each session with a site.
 
-**Test.** `test_a_partner_gets_new_connections_after_a_sites_restart` in `tests/faults/test_partners.py` is expected to fail.
+**Test.** `test_a_partner_gets_new_connections_after_a_sites_restart` in `tests/faults/test_partners.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** A removed endpoint keeps its place in the filter for the life of the process.
 
-**Fix.** It is not fixed yet.
+**Fix.** The site counts the flows of each endpoint. When places run out, a new endpoint takes that of a removed one without flows.
 
-**Test.** `test_a_site_forgets_the_services_that_were_removed` in `tests/faults/test_restart_gaps.py` is expected to fail.
+**Test.** `test_a_site_forgets_the_services_that_were_removed` in `tests/faults/test_restart_gaps.py`.

@@ -4,6 +4,8 @@
 
 **Cause.** Having missed `is_bequeathed`, the site ends the old run at the new session. `reset_recent` then resets its sightings without looking at the directory.
 
-**Fix.** It is not fixed yet.
+**Fix.** When a new run appears, a site waits up to 2 s for its snapshot before it resets the old run's clients, and it never resets a connection that a living run claims.
 
-**Test.** `test_a_site_that_missed_a_hand_over_resets_nobody` in `tests/faults/test_restart_gaps.py` is expected to fail.
+**Cost.** After a crash, resets come one round trip later.
+
+**Test.** `test_a_site_that_missed_a_hand_over_resets_nobody` in `tests/faults/test_restart_gaps.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** The successor inherits only the wanted announcements. It rewrites BIRD's config before the leader has repeated the filters, and without the farewells.
 
-**Fix.** It is not fixed yet.
+**Fix.** The successor inherits both. 0.4.0 leaves neither, so the upgrade from it still has the gap.
 
-**Test.** `test_a_restart_keeps_the_flowspec_rules_at_the_neighbour` and `test_a_restart_does_not_cut_a_graceful_shutdown_short` in `tests/faults/test_restart_gaps.py` are expected to fail.
+**Test.** `test_a_restart_keeps_the_flowspec_rules_at_the_neighbour` and `test_a_restart_does_not_cut_a_graceful_shutdown_short` in `tests/faults/test_restart_gaps.py`.

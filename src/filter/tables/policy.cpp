@@ -87,7 +87,7 @@ Policy make_policy(const config::MeshConfig& mesh, const config::Machine& site,
       const config::Service* service = mesh.find_service(numbering[index]);
       if ((service == nullptr) != is_removed) continue;
       const auto number = static_cast<uint16_t>(index + (is_removed ? kMaxEndpoints : 0));
-      constexpr std::string_view kWhat = "services, counting those removed since it started";
+      constexpr std::string_view kWhat = "services, counting removed ones that still have connections";
       address.is_v4() ? append(policy.ipv4.services, {address.v4(), port, number}, kWhat)
                       : append(policy.ipv6.services, {packet::address_of(address), port, number}, kWhat);
       if (!is_removed && service->protocol == config::Protocol::tcp)

@@ -55,7 +55,16 @@ Tables::Tables(Memory memory, const TableSizes& sizes)
 std::vector<Endpoint> Tables::numbering_for(const config::MeshConfig& mesh) const {
   std::vector<Endpoint> services = services_;
   for (const Endpoint& endpoint : mesh.endpoints()) {
-    if (!service_index(endpoint)) services.push_back(endpoint);
+    if (service_index(endpoint)) continue;
+    const auto is_of_family = [&](const Endpoint& other) {
+      return other.address.is_v4() == endpoint.address.is_v4();
+    };
+    const auto spare = std::ranges::find_if(services, [&](const Endpoint& other) {
+      return is_of_family(other) && mesh.find_service(other) == nullptr &&
+             flows_by_service_[*service_index(other)] == 0;
+    });
+    const bool is_full = std::ranges::count_if(services, is_of_family) >= kMaxServices;
+    (is_full && spare != services.end() ? *spare : services.emplace_back()) = endpoint;
   }
   return services;
 }
@@ -69,6 +78,9 @@ void Tables::configure(const config::MeshConfig& mesh, const config::Machine& si
   site_policy_ = make_policy(mesh, site, services, max_packet_bytes);
   lacks_ipv6_ = site_policy_.ipv6.prefixes.size != 0 && !serves_ipv6(state().geometry);
   if (lacks_ipv6_) site_policy_.ipv6 = {};
+  for (const Endpoint& former : services_) {
+    if (std::ranges::count(services, former) == 0) fall_silent(former);
+  }
   services_ = std::move(services);
   const config::Site* whole = mesh.find_site(site.site);
   share_limits(whole == nullptr ? 1 : std::max<size_t>(whole->machines.size(), 1));
@@ -83,20 +95,25 @@ std::optional<uint32_t> Tables::service_index(const Endpoint& service) const {
   return found == services_.end() ? std::nullopt : std::optional<uint32_t>(found - services_.begin());
 }
 
-uint64_t Tables::entry_of(const packet::Flow& flow) const {
-  const auto index = service_index({ip_address_of(flow.service), flow.service_port});
-  if (!index) return 0;
-  return flow.service.is_v4() ? flow_entry(state().geometry, narrow(flow), *index)
-                              : flow_entry(state().geometry, flow, *index);
+uint64_t Tables::entry_of(const packet::Flow& flow, uint32_t service) const {
+  return flow.service.is_v4() ? flow_entry(state().geometry, narrow(flow), service)
+                              : flow_entry(state().geometry, flow, service);
 }
 
 bool Tables::add_flow(const packet::Flow& flow) {
-  const uint64_t entry = entry_of(flow);
-  return entry != 0 && flows_.add(entry);
+  const auto service = service_index({ip_address_of(flow.service), flow.service_port});
+  const uint32_t before = flows_.size();
+  if (!service || !flows_.add(entry_of(flow, *service))) return false;
+  flows_by_service_[*service] += flows_.size() - before;
+  return true;
 }
 
 void Tables::remove_flow(const packet::Flow& flow) {
-  if (const uint64_t entry = entry_of(flow)) flows_.remove(entry);
+  const auto service = service_index({ip_address_of(flow.service), flow.service_port});
+  if (!service) return;
+  const uint32_t before = flows_.size();
+  flows_.remove(entry_of(flow, *service));
+  flows_by_service_[*service] -= before - flows_.size();
 }
 
 void Tables::set_keys(GatewaySlot gateway, const CookieKeys& keys) {

@@ -2,6 +2,9 @@
 // filter/dataplane.hpp explains the calls that it passes on to here.
 #pragma once
 
+#include <array>
+#include <atomic>
+
 #include "config/mesh_config.hpp"
 #include "filter/door.hpp"
 #include "filter/tables/flow_writer.hpp"
@@ -60,15 +63,16 @@ class Tables {
  private:
   [[nodiscard]] std::vector<Endpoint> numbering_for(const config::MeshConfig& mesh) const;
   [[nodiscard]] std::optional<uint32_t> service_index(const Endpoint& service) const;
-  /// Zero if the flow is not to a service.
-  [[nodiscard]] uint64_t entry_of(const packet::Flow& flow) const;
+  [[nodiscard]] uint64_t entry_of(const packet::Flow& flow, uint32_t service) const;
 
   Memory memory_;
   Policy site_policy_{};
   bool lacks_ipv6_ = false;
   RuleWriter rules_;
   FlowWriter flows_;
-  std::vector<Endpoint> services_;  ///< All that were ever configured, so that an index never changes.
+  /// By index. One that is removed stays, until it has no flows and its place is needed.
+  std::vector<Endpoint> services_;
+  std::array<std::atomic<uint32_t>, kMaxEndpoints> flows_by_service_{};
 };
 
 }  // namespace seawall::filter

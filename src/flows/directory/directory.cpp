@@ -41,7 +41,16 @@ void Directory::apply(const Update& update, Instant now) {
         [&](const packet::Flow& flow, std::uint32_t cookie) { close(id, run, flow, cookie); });
     run.unconfirmed.reset();
     run.complete = true;
-    run.awaited = false;
+    if (std::exchange(run.awaited, false) && !run.ended) settle_succession(run.gateway);
+  }
+}
+
+// An heir takes every flow. If some are left, it has died, and this run has started afresh.
+void Directory::settle_succession(NodeId gateway) {
+  for (auto& [id, run] : runs_) {
+    if (run.gateway != gateway) continue;
+    run.may_be_bequeathed = false;
+    run.is_bequeathed &= run.flows.empty();
   }
 }
 
@@ -70,7 +79,9 @@ void Directory::note_removal(const packet::Flow& flow, const Claim& claim) {
 }
 
 void Directory::begin_session(NodeId gateway, RunId run, Instant now) {
+  for (auto& [id, other] : runs_) other.may_be_bequeathed |= other.gateway == gateway && !other.ended;
   end_runs(gateway, now, run);
+  runs_[run].may_be_bequeathed = false;
   runs_[run].gateway = gateway;
   runs_[run].awaited = true;
   runs_[run].ended.reset();  // if it has retired, its snapshot will say so
@@ -83,7 +94,10 @@ void Directory::end_runs(NodeId gateway, Instant now, RunId but) {
 }
 
 void Directory::end_successions(Instant now) {
-  for (auto& [id, run] : runs_) run.is_bequeathed &= run.ended && now - *run.ended < kSuccession;
+  for (auto& [id, run] : runs_) {
+    run.is_bequeathed &= run.ended && now - *run.ended < kSuccession;
+    run.may_be_bequeathed &= run.ended && now - *run.ended < kDoubt;
+  }
 }
 
 void Directory::forget(const std::function<bool(RunId, const Run&)>& is_chosen, size_t most, bool with_runs) {

@@ -42,20 +42,25 @@ class Directory {
  public:
   /// How long the flows of an ended run are kept, so that their clients can be reset.
   static constexpr Duration kAfterlife = 30min;
-  /// How long its clients are spared that for a successor. It outlasts a site's RecentFlows.
+  /// How long its clients are spared that for a successor.
   static constexpr Duration kSuccession = 30s;
+  /// And for the snapshot of a run that comes unannounced, in case we have missed a hand-over.
+  static constexpr Duration kDoubt = 2s;
 
   struct Run {
     NodeId gateway;
     FlowCookies flows;
     filter::CookieKeys keys;
     std::uint64_t position = 0;
-    bool complete = false;       ///< A whole snapshot has arrived.
-    bool awaited = false;        ///< A new session has begun, and its snapshot is still to come.
-    bool is_bequeathed = false;  ///< It has ended in a hand-over, within kSuccession.
+    bool complete = false;           ///< A whole snapshot has arrived.
+    bool awaited = false;            ///< A new session has begun, and its snapshot is still to come.
+    bool is_bequeathed = false;      ///< It has ended in a hand-over, within kSuccession.
+    bool may_be_bequeathed = false;  ///< Only a new run has shown its end, within kDoubt.
     std::optional<Instant> ended;
     std::optional<FlowCookies>
         unconfirmed;  ///< While a snapshot arrives: older flows that it has yet to repeat.
+
+    [[nodiscard]] bool is_handing_over() const { return is_bequeathed || may_be_bequeathed; }
   };
 
   /// Called after a claim has been added or removed. It must not change the directory.
@@ -81,6 +86,8 @@ class Directory {
  private:
   void open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie);
   void close(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie);
+  /// Its next run has listed all that it inherits.
+  void settle_succession(NodeId gateway);
   /// Call it after each flow that has left a run's table.
   void note_removal(const packet::Flow& flow, const Claim& claim);
 

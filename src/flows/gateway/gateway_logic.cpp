@@ -46,6 +46,8 @@ void GatewayLogic::inherit(RunId predecessor, std::string_view flows) {
 void GatewayLogic::handle_session(const mesh::Peer& peer, Instant now) {
   publisher_.handle_session(peer);
   subscriber_.handle_session(peer, now);
+  if (peer.role == config::Role::site && !regulars_.empty())
+    mesh_.send_message(peer.id, mesh::Topic::gateways, as_bytes(regulars_));
 }
 
 void GatewayLogic::handle_directory(const mesh::Peer& from, ByteView payload, Instant now) {
@@ -98,9 +100,9 @@ void GatewayLogic::send_regulars(std::span<const Prefix> regulars) {
     listed.add_addresses(std::string(as_text(prefix.address().bytes())));
     listed.mutable_lengths()->push_back(static_cast<char>(prefix.length()));
   }
-  const std::string payload = message.SerializeAsString();
+  regulars_ = message.SerializeAsString();
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
-    if (site.reachable) mesh_.send_message(site.id, mesh::Topic::gateways, as_bytes(payload));
+    if (site.reachable) mesh_.send_message(site.id, mesh::Topic::gateways, as_bytes(regulars_));
   }
 }
 

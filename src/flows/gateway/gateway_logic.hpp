@@ -45,6 +45,7 @@ class GatewayLogic {
   Witness witness_;
   Room room_;
   Room published_room_;
+  std::string regulars_;  // the last message, for sites that connect later
   std::uint64_t beacon_number_ = 0;
   Instant last_beacon_;
   Instant started_;

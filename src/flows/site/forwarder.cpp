@@ -120,7 +120,10 @@ void Forwarder::deliver(const KnownFlows::Owner& owner, const Frame& frame, cons
                         Instant now) {
   const packet::Flow flow = segment.inbound_flow();
   const bool acknowledges = (segment.flags & (packet::kAck | packet::kRst)) == packet::kAck;
-  if (owner.fate == Fate::handing_over) return;  // its client will send it again
+  if (owner.fate == Fate::handing_over) {  // its client will send it again, unless it is reset first
+    if (acknowledges) recent_.note(flow, owner.claim, segment.acknowledgement, frame.link, Instant());
+    return;
+  }
   if (is_gone(owner.fate)) {
     if (!acknowledges) return;
     reset_.add();
@@ -179,7 +182,10 @@ void Forwarder::send_nudge(Link link, const packet::TcpPacket& missing) {
 void Forwarder::reset_recent(RunId run, Instant now) {
   recent_.tick(now);
   recent_.for_each([&](const packet::Flow& flow, const RecentFlows::Sighting& sighting) {
-    if (sighting.run != run) return;
+    const auto is_heir = [&](const KnownFlows::Owner& owner) {
+      return !is_gone(owner.fate) && owner.claim.cookie == sighting.cookie.value_or(owner.claim.cookie);
+    };
+    if (sighting.run != run || std::ranges::any_of(flows_.find(thread_, flow, 0), is_heir)) return;
     if (sighting.acknowledged) send_(reset_to_client(flow, *sighting.acknowledged), sighting.link);
     if (sighting.sent && sighting.sent != sighting.acknowledged)
       send_(reset_to_client(flow, *sighting.sent), sighting.link);

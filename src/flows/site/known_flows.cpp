@@ -69,7 +69,7 @@ bool KnownFlows::contains(const packet::Flow& flow) const {
 
 KnownFlows::Owner KnownFlows::owner_of(const Claim& claim) const {
   const Directory::Run* run = directory_.find_run(claim.run);
-  if (run != nullptr && run->is_bequeathed) return {claim, run->gateway, Fate::handing_over};
+  if (run != nullptr && run->is_handing_over()) return {claim, run->gateway, Fate::handing_over};
   if (run == nullptr || run->ended) return {claim, run != nullptr ? run->gateway : NodeId(), Fate::ended};
   const auto fate = fates_.find(claim.run);
   return {claim, run->gateway, fate != fates_.end() ? fate->second : Fate::unknown};

@@ -168,7 +168,7 @@ std::optional<RunId> Roster::issuer(filter::Cookie cookie, const packet::Flow& f
 
 Fate Roster::fate(RunId run) const {
   const Directory::Run* known = directory_.find_run(run);
-  if (known != nullptr && known->is_bequeathed) return Fate::handing_over;
+  if (known != nullptr && known->is_handing_over()) return Fate::handing_over;
   if (known == nullptr || known->ended) return Fate::ended;
   if (const mesh::Peer* peer = mesh_.find_peer(known->gateway); peer != nullptr && peer->reachable) {
     return peer->run == run ? Fate::alive : Fate::ended;

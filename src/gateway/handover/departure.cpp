@@ -19,6 +19,9 @@ constexpr int kWaitsForMoves = 2;
 constexpr Duration kLongestTelling = 2s;
 /// For the voter's resignation and the access log's last lines.
 constexpr Duration kLeastTelling = 100ms;
+/// Clients wait for about four writes.
+constexpr Duration kLongestWrite = 1s;
+constexpr int kMostSetbacksByDisk = 4;
 
 Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,
                      std::function<void(std::string)> on_failure)
@@ -26,6 +29,7 @@ Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd
       supervisor_(supervisor),
       tunnels_(tunnels),
       on_failure_(std::move(on_failure)),
+      disk_(node, kLongestWrite),
       timer_(node.loop(), std::bind_front(&Departure::tick, this)) {
   supervisor.shards().on_receive(ipc::Subject::handover, std::bind_front(&Departure::receive, this));
   // Its replacement has no connections yet, and gets the next order.
@@ -36,6 +40,7 @@ void Departure::begin() {
   began_ = Clock::now();
   is_last_pass_ = has_slow_requests_ = false;
   waits_for_moves_ = 0;
+  lost_to_disk_ = {};
   enter(Stage::waiting);
   timer_.set(began_);
 }
@@ -49,6 +54,7 @@ bool Departure::give_up() {
 std::optional<Legacy> Departure::take_legacy() {
   if (stage_ != Stage::over) return std::nullopt;
   *legacy_.header.mutable_cap() = supervisor_.admission().bequeath();
+  supervisor_.ticket_keys().bequeath(legacy_.header);
   return std::move(legacy_);
 }
 
@@ -123,14 +129,26 @@ void Departure::fail(std::string why) {
   on_failure_(std::move(why));
 }
 
+bool Departure::has_quick_disk(Instant now) {
+  if (disk_.passes(now)) return true;
+  lost_to_disk_ += stage_ == Stage::waiting ? kTickPeriod : node::DiskTrial::kPatience / kMostSetbacksByDisk;
+  if (lost_to_disk_ >= node::DiskTrial::kPatience) {
+    fail(node::DiskTrial::kComplaint);
+  } else if (stage_ != Stage::waiting) {
+    enter(Stage::waiting);
+  }
+  return false;
+}
+
 void Departure::follow_wait(const handover::Unfinished& left, Instant now) {
   const bool has_request = !left.request().empty();
   has_slow_requests_ |= has_request && now - entered_ >= kLongestHold;
-  if (!has_request && !left.has_transfers()) return enter(Stage::shutting);
-  if (now - began_ < Drain::kLongestForTransfers) return;
-  if (has_request) return fail(left.request() + " has not ended");
-  is_last_pass_ = true;
-  enter(Stage::shutting);
+  if (has_request || left.has_transfers()) {
+    if (now - began_ < Drain::kLongestForTransfers) return;
+    if (has_request) return fail(left.request() + " has not ended");
+    is_last_pass_ = true;
+  }
+  if (has_quick_disk(now)) enter(Stage::shutting);
 }
 
 // Something long may have begun since the wait. That gets one more wait, during which the gateway serves.
@@ -158,6 +176,8 @@ void Departure::follow_hold(const handover::Unfinished& left, Duration taken) {
 }
 
 void Departure::tick(Instant now) {
+  if (stage_ > Stage::waiting && stage_ < Stage::parking && !has_quick_disk(now))
+    return timer_.set(now + kTickPeriod);
   const handover::Unfinished left = unfinished();
   const Duration taken = now - entered_;
   switch (stage_) {

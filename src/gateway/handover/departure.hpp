@@ -5,6 +5,7 @@
 #include "flows/gateway_end.hpp"
 #include "gateway/handover/legacy.hpp"
 #include "gateway/supervisor/supervisor.hpp"
+#include "node/disk_trial.hpp"
 
 namespace seawall::gateway {
 
@@ -41,6 +42,8 @@ class Departure {
   /// Of all shards.
   [[nodiscard]] handover::Unfinished unfinished() const;
   void tick(Instant now);
+  /// If not, the gateway serves as usual, and in the end gives up.
+  bool has_quick_disk(Instant now);
   void follow_wait(const handover::Unfinished& left, Instant now);
   void follow_hold(const handover::Unfinished& left, Duration taken);
   void fail(std::string why);
@@ -60,6 +63,8 @@ class Departure {
   std::map<size_t, handover::Unfinished> by_shard_;  // until it has parked
   std::uint64_t dropped_ = 0;
   Legacy legacy_;
+  node::DiskTrial disk_;
+  Duration lost_to_disk_{};
   Timer timer_;
 };
 

@@ -85,9 +85,8 @@ void Restarts::begin() {
 }
 
 void Restarts::check_profile(const identity::Profile& fresh) {
-  // What a reload refuses may be the very cure for a gateway that lacks something. A restart is also the only
-  // way to a new ledger.key.
-  if (node_.status().at("lacks").empty() && !supervisor_.ledger().has_new_secret()) {
+  // A reload refuses a new ledger.key, so a restart is the only way to one.
+  if (!supervisor_.ledger().has_new_secret()) {
     try {
       node_.check_reload(fresh);
     } catch (const Error& refusal) {

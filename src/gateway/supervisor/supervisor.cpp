@@ -70,6 +70,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
       handlers_(std::move(handlers)),
       trait_key_(identity::read_account_key(node.directories().config)),
       loaded_(setup_for(node.profile(), node.directories().state, shards_needed(node.config().gateway))),
+      ticket_keys_(node.mesh(), setup_, predecessor),
       shards_(node.loop(), std::move(shard_command), shards_needed(node.config().gateway)),
       shard_config_(node, shards_),
       admission_(node, shards_, std::bind_front(&Supervisor::ban, this)),
@@ -100,7 +101,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
   });
   applications_.health().on_change = [this] { share_conditions(); };
   share_conditions();
-  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
+  ticket_rotation_.set(ticket_keys_.next_due());
   if (!loaded_.log_error.empty()) spdlog::error("{}", loaded_.log_error);
   node.add_need("its access log, until a reload can open it", [this] { return loaded_.log_error.empty(); });
   node.prepare_reloads(std::bind_front(&Supervisor::prepare, this));
@@ -176,11 +177,11 @@ void Supervisor::rotate_tickets() {
 }
 
 void Supervisor::reload() {
-  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
   keep_applications(setup_, prepared_->setup);
   loaded_ = std::move(*prepared_);
   certificates_.update(setup_);
-  ticket_keys_.publish(setup_);
+  ticket_keys_.take_up(setup_);
+  ticket_rotation_.set(ticket_keys_.next_due());
   follow_applications();
   share_setup();
   if (const size_t needed = shards_needed(node_.config().gateway); needed != shards_.size())

@@ -67,6 +67,7 @@ class Supervisor {
   ipc::ShardPool& shards() { return shards_; }
   admission::SupervisorEnd& admission() { return admission_; }
   ledger::Ledger& ledger() { return ledger_; }
+  [[nodiscard]] const TicketKeys& ticket_keys() const { return ticket_keys_; }
   /// Summed over the shards, as they last reported.
   [[nodiscard]] ShardReport::Levels levels() const;
 
@@ -107,7 +108,7 @@ class Supervisor {
   ServerTable servers_{node_.loop(),
                        {node_.directories().runtime / "servers", node_.directories().state / "servers"}};
   ServedCertificates certificates_{node_, setup_};
-  TicketKeys ticket_keys_{node_.mesh(), setup_};
+  TicketKeys ticket_keys_;
   proxy::wire::Conditions conditions_;
   std::uint64_t partners_digest_ = 0;
   ipc::SharedMemory usage_ = proxy::Usage::make_memory();

@@ -2,40 +2,34 @@
 // those to the other gateways. No key is stored, or derived from anything that is, so forward secrecy holds.
 #pragma once
 
-#include <map>
-
+#include "gateway/handover/handover.pb.h"
 #include "mesh/mesh.hpp"
 #include "proxy/worker.pb.h"
 
 namespace seawall::gateway {
 
-/// A gateway replaces its keys this often, and at each reload.
+/// How long a key seals tickets, through reloads and restarts.
 constexpr Duration kTicketKeyLifetime = 12h;
 
 class TicketKeys {
  public:
-  TicketKeys(mesh::Mesh& mesh, const proxy::wire::Setup& setup);
+  TicketKeys(mesh::Mesh& mesh, proxy::wire::Setup& setup, const handover::Header* predecessor);
 
-  /// For each new setup.
-  void publish(const proxy::wire::Setup& setup);
+  /// For each new setup. Its fresh keys give way to the present ones, unless those are due.
+  void take_up(proxy::wire::Setup& setup);
+  [[nodiscard]] Instant next_due() const { return next_due_; }
   /// Those that may have sealed a ticket that is still good.
   proxy::wire::TicketKeys usable(Instant now);
+  void bequeath(handover::Header& legacy) const;
 
  private:
-  struct Held {
-    proxy::wire::TicketKeys keys;
-    Instant until;
-  };
-  struct Generations {
-    Held latest;
-    Held former;
-  };
-
-  void remember(mesh::NodeId gateway, proxy::wire::TicketKeys keys);
+  void remember(mesh::NodeId gateway, const proxy::wire::TicketKeys& present, Instant now);
   void tell(const mesh::Peer& peer);
 
   mesh::Mesh& mesh_;
-  std::map<mesh::NodeId, Generations> held_;
+  proxy::wire::TicketKeys own_;
+  Instant next_due_;
+  std::vector<handover::TicketKey> held_;  // of all gateways, the oldest first
 };
 
 }  // namespace seawall::gateway

@@ -79,7 +79,8 @@ std::optional<wire::Orders> decode_orders(ByteView payload) {
 
 }  // namespace
 
-SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited)
+SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited,
+                 announce::FiltersByNeighbour filters)
     : node_(node),
       hooks_(std::move(hooks)),
       orders_file_(node.loop(), node.directories().state / "steering-orders"),
@@ -90,6 +91,7 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherite
       loads_(self().neighbours.size()),
       random_(secret_number()),
       ticker_(node.loop(), 1s, [this](Instant now) { tick(now); }) {
+  filters_.take(std::move(filters), 0, Clock::now());
   load_orders();
   listen_for_sflow();
   node.mesh().on_receive(mesh::Topic::plan, std::bind_front(&SiteEnd::take_leaders_orders, this));

@@ -39,8 +39,9 @@ class SiteEnd {
     std::function<double()> late_share = [] { return 0.0; };
   };
 
-  /// `inherited` is what a predecessor announced. It stands until orders come.
-  SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited = {});
+  /// `inherited` and `filters` are what a predecessor announced. They stand until orders come.
+  SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherited = {},
+          announce::FiltersByNeighbour filters = {});
   /// Waits for the orders to reach the disk.
   ~SiteEnd();
 
