@@ -21,6 +21,9 @@ void add_daemon_commands(CLI::App& app, Context& context) {
   app.add_subcommand(gateway::kShardCommand, "Serve clients for the gateway that started this")
       ->group("")
       ->callback(gateway::run_shard);
+  app.add_subcommand(gateway::kSocketStoreCommand, "Hold sockets while a gateway restarts")
+      ->group("")
+      ->callback(gateway::run_socket_store);
   CLI::App* successor = app.add_subcommand(gateway::kSuccessorCommand,
                                            "Say whether this program could take over from a gateway")
                             ->group("");

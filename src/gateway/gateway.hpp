@@ -11,6 +11,10 @@ constexpr const char* kShardCommand = "gateway-shard";
 /// The whole life of a shard's process.
 void run_shard();
 
+/// The hidden command that runs one of handover/socket_store.hpp.
+constexpr const char* kSocketStoreCommand = "gateway-socket-store";
+void run_socket_store();
+
 /// The hidden command by which a gateway asks the installed program whether it could take over.
 constexpr const char* kSuccessorCommand = "gateway-successor";
 

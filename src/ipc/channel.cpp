@@ -43,6 +43,12 @@ ssize_t send_with(int socket, std::string_view bytes, const std::vector<UniqueFd
 
 }  // namespace
 
+std::pair<UniqueFd, UniqueFd> make_socket_pair() {
+  std::array<int, 2> ends{};
+  check_errno(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "make a channel");
+  return {UniqueFd(ends[0]), UniqueFd(ends[1])};
+}
+
 Channel::Channel(Loop& loop, UniqueFd socket, std::function<void()> on_close)
     : loop_(loop),
       socket_(std::move(socket)),
@@ -80,6 +86,13 @@ void Channel::flush() {
     if (first.sent == first.bytes.size()) outgoing_.pop_front();
   }
   flush_is_coming_ = false;
+}
+
+void Channel::send_all() {
+  constexpr timespec kRest{.tv_nsec = 200'000};
+  pollfd hang_up{.fd = socket_.get()};
+  flush();
+  while (!outgoing_.empty() && ::ppoll(&hang_up, 1, &kRest, nullptr) <= 0) flush();
 }
 
 void Channel::on_receive(Subject subject, Handler handler) {

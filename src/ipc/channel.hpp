@@ -48,6 +48,9 @@ Struct from_bytes(std::string_view bytes) {
   return value;
 }
 
+/// The two ends of a new channel.
+std::pair<UniqueFd, UniqueFd> make_socket_pair();
+
 class Channel {
  public:
   using Handler = std::function<void(Message&)>;
@@ -60,6 +63,8 @@ class Channel {
   void send(Subject subject, std::string_view bytes, const std::vector<int>& descriptors = {});
   /// Sends now what it can.
   void flush();
+  /// Waits until all has left, or the other process has gone.
+  void send_all();
 
   /// A subject has one handler. Messages without one are dropped.
   void on_receive(Subject subject, Handler handler);

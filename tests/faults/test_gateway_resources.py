@@ -40,17 +40,15 @@ def test_idle_services_leave_a_busy_one_its_requests_in_flight():
     assert statuses[101] == 40
 
 
-@pytest.mark.open_bug("all shards' sockets to applications must pass through the supervisor's descriptors")
 def test_a_restart_keeps_more_websockets_than_one_process_has_descriptors_for():
     mesh = Mesh(extra="[gateway]\nworkers = 4\nmax_connections = 2000\n")
     mesh.handle_with(serve_websocket)
-    start_gateway_behind(mesh, "prlimit --nofile=464")  # which lets 300 pass
+    start_gateway_behind(mesh, "prlimit --nofile=464")
     websockets = [try_websocket(mesh) for _ in range(360)]
     require({status for status, _ in websockets} == {101}, "the gateway did not take them all")
     mesh.must("restart a1")
     kept = sum(is_ponged(sock) for _, sock in websockets)
-    with excused_if(kept >= 250):
-        assert kept == 360
+    assert kept == 360
 
 
 @pytest.mark.open_bug("nothing counts the ports that closed WebSockets leave in TIME_WAIT")
@@ -72,7 +70,6 @@ def test_websockets_that_come_and_go_leave_ports_for_payments():
         assert answer.label == "200"
 
 
-@pytest.mark.open_bug("a request holds the whole TLS set-up of its reload, and only an unchanged CA file is shared")
 def test_websockets_do_not_keep_the_memory_of_each_reload():
     certificate("authority", authority=True)
     certificate("terminal", "authority")
@@ -97,8 +94,7 @@ def test_websockets_do_not_keep_the_memory_of_each_reload():
     shard, websockets = mesh.up().workers("a1")[0], []
     assert growth_over_reloads(lambda days: None) < 40
     growth = growth_over_reloads(issue_list)
-    with excused_if(growth < 160):
-        assert growth < 40
+    assert growth < 40
 
 
 @pytest.mark.open_bug("every process writes its log on its event loop")

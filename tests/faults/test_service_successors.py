@@ -27,7 +27,6 @@ def test_a_name_that_leaves_the_default_service_keeps_its_key_headers(line):
     assert retry == "200 replay"
 
 
-@pytest.mark.open_bug("a connection is handed over only to a service of the same name")
 def test_a_restart_that_renames_a_service_keeps_its_connections():
     mesh = Mesh().up()
     client = mesh.client_of("a1")
@@ -37,8 +36,7 @@ def test_a_restart_that_renames_a_service_keeps_its_connections():
     mesh.must("restart a1")
     mesh.await_service()
     answer = client.ask()
-    with excused_if(answer.failure == "reset"):
-        assert answer.label == "200"
+    assert answer.label == "200"
 
 
 @pytest.mark.open_bug("gateways know each other's services only by their present names")

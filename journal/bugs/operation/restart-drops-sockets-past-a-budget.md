@@ -4,6 +4,6 @@
 
 **Cause.** Every shard's sockets to applications must pass through the supervisor, so `ShardEnd` allows one and a half shards' worth in all.
 
-**Fix.** It is not fixed yet.
+**Fix.** Whenever half of its descriptors are taken, the supervisor moves those sockets to a small process, from which the new shards fetch them. Leaving them in flight in a socket pair would not do, since the kernel counts those against the same limit.
 
-**Test.** `test_a_restart_keeps_more_websockets_than_one_process_has_descriptors_for` in `tests/faults/test_gateway_resources.py` is expected to fail. It lowers the limit on descriptors.
+**Test.** `test_a_restart_keeps_more_websockets_than_one_process_has_descriptors_for` in `tests/faults/test_gateway_resources.py`. It lowers the limit on descriptors.

@@ -4,6 +4,6 @@
 
 **Cause.** `handover::ShardEnd::resume` looks for a connection's service only by its present name.
 
-**Fix.** It is not fixed yet.
+**Fix.** It tries `former_name` next, as a reload does.
 
-**Test.** `test_a_restart_that_renames_a_service_keeps_its_connections` in tests/faults/test_service_successors.py is expected to fail.
+**Test.** `test_a_restart_that_renames_a_service_keeps_its_connections` in tests/faults/test_service_successors.py.

@@ -4,6 +4,6 @@
 
 **Cause.** A request holds its `Service`, with its TLS contexts, until it ends.
 
-**Fix.** It is not fixed yet.
+**Fix.** A reload drops the TLS context of each old version that no connection uses.
 
-**Test.** `test_websockets_do_not_keep_the_memory_of_each_reload` in `tests/faults/test_gateway_resources.py` is expected to fail. A file that has not changed is now shared, which the test asserts. Ten reloads with a new list each still cost about 85 MB.
+**Test.** `test_websockets_do_not_keep_the_memory_of_each_reload` in `tests/faults/test_gateway_resources.py`.

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/error.hpp"
+#include "gateway/handover/socket_store.hpp"
+#include "proxy/descriptor_budget.hpp"
+
 namespace seawall::gateway {
 
 using handover::Order;
@@ -104,10 +108,29 @@ void Departure::receive(size_t shard, ipc::Message& message) {
   if (reply.has_parked()) {
     message.descriptors.resize(1);
     reply.mutable_parked()->clear_application_socket();
+    if (message.descriptors[0]) held_sockets_.push_back(message.descriptors[0].get());
     legacy_.connections.push_back({std::move(*reply.mutable_parked()), std::move(message.descriptors[0])});
+    static const size_t most = proxy::DescriptorBudget::of_this_process().applications;
+    if (held_sockets_.size() >= most) store_sockets();
   } else if (reply.has_dropped()) {
     dropped_ += reply.dropped();
     by_shard_.erase(shard);
+  }
+}
+
+void Departure::store_sockets() {
+  try {
+    legacy_.stores.push_back(start_socket_store(std::exchange(held_sockets_, {})));
+  } catch (const Error& error) {
+    spdlog::error("{}", error.what());
+    dropped_ +=
+        std::erase_if(legacy_.connections, [](const auto& one) { return one.application.get() >= 0; });
+  }
+  for (auto& [state, application] : legacy_.connections) {
+    if (!application) continue;
+    state.mutable_stored_socket()->set_store(legacy_.stores.size() - 1);
+    state.mutable_stored_socket()->set_number(application.get());
+    application.reset();
   }
 }
 

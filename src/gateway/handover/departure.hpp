@@ -39,6 +39,7 @@ class Departure {
   void enter(Stage stage);
   void order(handover::Order::Step step);
   void receive(size_t shard, ipc::Message& message);
+  void store_sockets();
   /// Of all shards.
   [[nodiscard]] handover::Unfinished unfinished() const;
   void tick(Instant now);
@@ -63,6 +64,7 @@ class Departure {
   std::map<size_t, handover::Unfinished> by_shard_;  // until it has parked
   std::uint64_t dropped_ = 0;
   Legacy legacy_;
+  std::vector<int> held_sockets_;  // of the legacy
   node::DiskTrial disk_;
   Duration lost_to_disk_{};
   Timer timer_;

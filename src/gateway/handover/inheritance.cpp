@@ -20,6 +20,7 @@ Inheritance::Inheritance(node::Node& node, Supervisor& supervisor, flows::Gatewa
   supervisor.shards().on_start([this](ipc::ShardId shard) { give_to(shard.index); });
   if (!legacy) return;
   spdlog::info("taking over {} connections", legacy->connections.size());
+  stores_ = std::move(legacy->stores);
   std::string& flows = *legacy->header.mutable_flows();
   for (Legacy::Connection& connection : legacy->connections) {
     if (connection.state.has_lingers_until_ns()) {
@@ -41,6 +42,10 @@ Inheritance::Inheritance(node::Node& node, Supervisor& supervisor, flows::Gatewa
 // Each connection is given out once. If the shard dies, a second copy would repeat its TLS nonces.
 void Inheritance::give_to(size_t shard) {
   handover::Order order;
+  order.set_brings_store(true);
+  for (const UniqueFd& store : stores_)
+    supervisor_.shards().send(shard, ipc::Subject::handover, order.SerializeAsString(), {store.get()});
+  order.Clear();
   for (auto& left = by_shard_[shard]; !left.empty(); left.pop_front()) {
     auto& [state, application] = left.front();
     *order.mutable_resume() = std::move(state);
@@ -48,6 +53,7 @@ void Inheritance::give_to(size_t shard) {
                               application ? std::vector{application.get()} : std::vector<int>());
   }
   supervisor_.shards().send(shard, ipc::Subject::handover, handover::Order().SerializeAsString());
+  if (std::ranges::all_of(by_shard_, std::ranges::empty)) stores_.clear();
 }
 
 void Inheritance::when_over(std::function<void()> then) {

@@ -24,6 +24,7 @@ class Inheritance {
   bool is_under_way_;
   Instant began_ = Clock::now();
   std::vector<std::deque<Legacy::Connection>> by_shard_;
+  std::vector<UniqueFd> stores_;
   std::function<void()> then_ = [] {};
   Timer timer_;
 };

@@ -25,6 +25,7 @@ std::optional<Legacy> take_legacy() {
   };
   Legacy legacy;
   if (!read(legacy.header)) throw Error("cannot read what the previous process left");
+  for (const int store : legacy.header.stores()) legacy.stores.emplace_back(store);
   for (handover::Connection state; read(state);) {
     UniqueFd application(state.has_application_socket() ? state.application_socket() : -1);
     legacy.connections.push_back({std::exchange(state, {}), std::move(application)});
@@ -35,6 +36,7 @@ std::optional<Legacy> take_legacy() {
 void become_successor(const Path& program, Legacy legacy) {
   const UniqueFd file(check_errno(::memfd_create("legacy", MFD_CLOEXEC), "make a file in memory"));
   std::vector<int> kept{file.get()};
+  for (const UniqueFd& store : legacy.stores) legacy.header.add_stores(kept.emplace_back(store.get()));
   protobuf::io::FileOutputStream stream(file.get());
   bool is_whole = protobuf::util::SerializeDelimitedToZeroCopyStream(legacy.header, &stream);
   for (auto& [state, application] : legacy.connections) {

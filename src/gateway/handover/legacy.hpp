@@ -22,6 +22,7 @@ struct Legacy {
 
   handover::Header header;
   std::deque<Connection> connections;
+  std::vector<UniqueFd> stores;
 };
 
 /// What a predecessor left, if there was one.

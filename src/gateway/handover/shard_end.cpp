@@ -4,10 +4,10 @@
 #include <sys/prctl.h>
 
 #include <boost/asio/io_context.hpp>
-#include <thread>
 
+#include "config/key_scope.hpp"
+#include "gateway/handover/socket_store.hpp"
 #include "gateway/shard/client_transport.hpp"
-#include "proxy/descriptor_budget.hpp"
 
 namespace seawall::gateway::handover {
 
@@ -20,12 +20,20 @@ ShardEnd::ShardEnd(node::ShardNode& node, Shard& shard, flows::ShardEnd& tunnel)
       shard_(shard),
       tunnel_(tunnel),
       timer_(node.loop(), std::bind_front(&ShardEnd::tick, this)) {
+  SocketStores stores;
   while (true) {
     ipc::Message message = node.channel().await(ipc::Subject::handover);
     const auto order = mesh::decode<Order>(as_bytes(message.bytes)).value();
-    if (!order.has_resume()) break;
+    if (!order.has_resume() && !order.brings_store()) break;
     message.descriptors.resize(1);
-    resume(order.resume(), std::move(message.descriptors[0]));
+    const Connection::Stored& stored = order.resume().stored_socket();
+    if (order.brings_store()) {
+      stores.add(std::move(message.descriptors[0]));
+    } else if (!order.resume().has_stored_socket()) {
+      resume(order.resume(), std::move(message.descriptors[0]));
+    } else if (UniqueFd socket = stores.fetch(stored.store(), stored.number())) {
+      resume(order.resume(), std::move(socket));
+    }
   }
   node.channel().on_receive(ipc::Subject::handover, std::bind_front(&ShardEnd::obey, this));
   node.channel().on_close([this] {
@@ -35,16 +43,22 @@ ShardEnd::ShardEnd(node::ShardNode& node, Shard& shard, flows::ShardEnd& tunnel)
 }
 
 // One whose service has changed meanwhile is left to be reset, as those of a dead shard are.
-void ShardEnd::resume(const Connection& state, UniqueFd application) {
+void ShardEnd::resume(Connection state, UniqueFd application) {
   if (state.has_lingers_until_ns())
     return shard_.server().keep_open(std::move(application), Instant(state.lingers_until_ns() * 1ns));
   const auto& services = node_.config().services;
-  const auto service = std::ranges::find(services, state.proxy().service(), &config::Service::name);
-  if (service == services.end() ||
-      (service->protocol == config::Protocol::tcp) != state.proxy().has_passthrough())
-    return;
-  auto connection = tunnel_.resume(state.tcp(), service - services.begin());
+  std::optional<flows::Connection> connection;
+  for (const bool is_renamed : {false, true}) {
+    for (size_t index = 0; index < services.size() && !connection; ++index) {
+      const std::string& name = services[index].name;
+      if ((is_renamed ? config::key_settings(node_.config(), name).former_name : name) ==
+              state.proxy().service() &&
+          (services[index].protocol == config::Protocol::tcp) == state.proxy().has_passthrough())
+        connection = tunnel_.resume(state.tcp(), index);
+    }
+  }
   if (!connection) return;
+  state.mutable_proxy()->set_service(services[connection->caller.service].name);
   shard_.resume(
       connection->id.value, connection->caller.client,
       std::make_unique<ClientTransport>(shard_.poller(), std::move(connection->tcp), connection->caller.site),
@@ -110,34 +124,27 @@ void ShardEnd::reply(const Reply& reply, const std::vector<int>& descriptors) {
 void ShardEnd::park() {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ipc::Channel& channel = node_.channel();
-  const auto flush = [&] {
-    for (channel.flush(); channel.backlog_bytes() > 0; channel.flush()) std::this_thread::sleep_for(200us);
-  };
-  // Those of all shards pass through one process.
-  size_t sockets_left = proxy::DescriptorBudget::of_this_process().applications * 3 / 2 / node_.shard_count();
   Reply last;
   last.set_dropped(shard_.server().connections());
   shard_.server().park([&](std::uint64_t flow, proxy::parked::Connection& state, int application) {
     Reply one;
     Connection& parked = *one.mutable_parked();
-    if (!tunnel_.park({flow}, *parked.mutable_tcp()) || (application >= 0 && sockets_left == 0)) return;
+    if (!tunnel_.park({flow}, *parked.mutable_tcp())) return;
     if (state.has_http() && !state.http().is_established() && parked.tcp().client_has_sent()) return;
     *parked.mutable_proxy() = std::move(state);
     last.set_dropped(last.dropped() - 1);
     if (application < 0) return reply(one);
-    --sockets_left;
     reply(one, {application});
-    flush();
+    channel.send_all();
   });
   for (const auto& [until, stream] : shard_.server().park_applications()) {
-    if (sockets_left-- == 0) break;
     Reply one;
     one.mutable_parked()->set_lingers_until_ns(until.time_since_epoch() / 1ns);
     reply(one, {stream->socket()});
-    flush();
+    channel.send_all();
   }
   reply(last);
-  flush();
+  channel.send_all();
   while (true) ::pause();
 }
 

@@ -16,7 +16,7 @@ class ShardEnd {
  private:
   enum class Aim : std::uint8_t { serve, report_noted, report, park, exit };
 
-  void resume(const Connection& state, UniqueFd application);
+  void resume(Connection state, UniqueFd application);
   void obey(const ipc::Message& message);
   void settle_and(Aim aim);
   void tick(Instant now);

@@ -123,13 +123,19 @@ void Server::set_up(const wire::Setup& setup) {
   }
   name_services(setup);
   unreviewed_.clear();
+  absl::flat_hash_set<const Service*> in_use;
   for (Seat& seat : seats_) {
     if (!seat.connection) continue;
     const Service& old = seat.connection->service();
     const Endpoint reached = old.endpoint_for(seat.connection->client_address());
     const auto& successor = seat.connection->awaits_name() ? by_endpoint[reached] : successors[&old];
     seat.connection->follow(successor && successor->is_at(reached) ? successor : nullptr);
+    in_use.insert(&seat.connection->service());
     seat.connection->is_idle() ? unreviewed_.push_back(&seat) : unreviewed_.push_front(&seat);
+  }
+  // A request may hold its version for days, and has no use for the revocation lists.
+  for (const auto& [name, old] : before) {
+    if (!in_use.contains(old.get())) old->tls.reset();
   }
   apply_conditions();
   wake_connections();
