@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import sh, spawn
 
 APPLICATION = """package main
@@ -20,14 +19,15 @@ func main() { http.ListenAndServe(":8080", http.HandlerFunc(func(w http.Response
     fmt.Fprint(w, "paid") })) }"""
 
 
-@pytest.mark.open_bug("only a long body's last byte is held back, and that may be a newline")
-def test_a_batch_is_paid_once_if_its_client_dies_before_the_last_chunk():
+@pytest.mark.parametrize("payouts, padding", [(12000, b"\n"), (9000, b" \r\n" * 3000)], ids=["newline", "padded"])
+def test_a_batch_is_paid_once_if_its_client_dies_before_the_last_chunk(payouts, padding):
+    """The padded batch ends within the first 256 KiB, and only its padding makes the body a long one."""
     mesh = Mesh(own_applications=True)
     Path("app.go").write_text(APPLICATION)
     sh(f"GOCACHE={Path.cwd()}/go go build -o app app.go")
     spawn("app", "./app", "app-a")
     mesh.up()
-    body = json.dumps({"payouts": [f"acct_{n:020}" for n in range(12000)]}).encode() + b"\n"
+    body = json.dumps({"payouts": [f"acct_{n:020}" for n in range(payouts)]}).encode() + padding
     client = mesh.client()
     client.connect().sendall(b"POST /pay HTTP/1.1\r\nHost: pay.example\r\nIdempotency-Key: batch\r\nX-API-Key: merchant\r\n"
                              b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n" % (len(body), body))
@@ -35,6 +35,4 @@ def test_a_batch_is_paid_once_if_its_client_dies_before_the_last_chunk():
     client.close()
     time.sleep(2)
     mesh.ask(key="batch", body=iter([body]))
-    paid = Path("app.log").read_text().count("paid batch 12000")
-    with excused_if(paid == 2):
-        assert paid == 1
+    assert Path("app.log").read_text().count(f"paid batch {payouts}") == 1

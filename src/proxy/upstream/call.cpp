@@ -27,6 +27,10 @@ constexpr size_t kOneRead = size_t{16} << 10;
 constexpr Duration kTimeForOneRead = 10s;
 /// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
 constexpr size_t kMostBodyForReuse = size_t{64} << 10;
+/// A checksum or a last boundary may follow a body's content, and then padding. tar pads most, with 10.5 KiB.
+constexpr size_t kLongestEnding = 256;
+constexpr std::string_view kPadding("\0\t\n\r ", 5);
+constexpr size_t kMostPadding = size_t{16} << 10;
 
 bool is_valid_status(int status) {
   return status >= 100 && status <= 599;
@@ -85,20 +89,30 @@ Call::Call(Context& context, const Service& service, Fiber& fiber, Stream& appli
   if (expects_continue) fields.push_back({"Expect", "100-continue"});
   write_head(outgoing_, request.head(), framing_);
   if (expects_continue) fields.pop_back();
-  write_body(outgoing_, request.start_of_body(), framing_, false);
+  add_body(request.start_of_body(), false);
   take_tail();
   request_.restart_clock();
 }
 
 // A client that breaks off frees its key, so until it has ended its request, that must not look whole. A body
 // can show its own end, as a message of gRPC or JSON does.
+void Call::add_body(std::string_view more, bool is_last) {
+  size_t kept = 0;
+  if (has_key_ && !request_.is_whole()) {
+    const size_t last = more.find_last_not_of(kPadding);
+    padding_ = last == std::string_view::npos ? padding_ + more.size() : more.size() - last - 1;
+    kept = std::min(padding_, kMostPadding) + kLongestEnding;
+  }
+  if (kept > 0 || !withheld_.empty()) more = withheld_.append(more);
+  more.remove_suffix(std::min(kept, more.size()));
+  write_body(outgoing_, more, framing_, is_last, request_.trailers());
+  body_bytes_ += more.size();
+  withheld_.erase(0, more.size());
+}
+
 void Call::take_tail() {
-  std::string& tail = request_.tail();
-  const size_t size = tail.size() - (has_key_ && !request_.is_whole() && !tail.empty() ? 1 : 0);
-  write_body(outgoing_, std::string_view(tail).substr(0, size), framing_, request_.is_whole(),
-             request_.trailers());
-  tail.erase(0, size);
-  tail_bytes_ += size;
+  add_body(request_.tail(), request_.is_whole());
+  request_.tail().clear();
   unsent_ = outgoing_;
 }
 
@@ -107,8 +121,7 @@ bool Call::has_sent_message() const {
   const std::string_view start = request_.start_of_body();
   if (rpc == Rpc::none || rpc == Rpc::grpc_web_text || start.size() < kMessageHeaderBytes)
     return rpc != Rpc::none;
-  return start.size() + tail_bytes_ >=
-         kMessageHeaderBytes + message_length(start.substr(0, kMessageHeaderBytes));
+  return body_bytes_ >= kMessageHeaderBytes + message_length(start.substr(0, kMessageHeaderBytes));
 }
 
 // A server that has accepted a stream may have acted on its first messages. Only its own word frees that key.
@@ -116,7 +129,7 @@ std::optional<Head> Call::take_late_head() {
   std::optional<Head> late = reader_.take_late_head();
   const std::string_view start = late ? request_.start_of_body() : std::string_view();
   if (late && rpc_of(request_.head()) == Rpc::grpc && start.size() >= kMessageHeaderBytes &&
-      start.size() + tail_bytes_ > kMessageHeaderBytes + message_length(start.substr(0, kMessageHeaderBytes)))
+      body_bytes_ > kMessageHeaderBytes + message_length(start.substr(0, kMessageHeaderBytes)))
     late->remove("grpc-status");
   return late;
 }

@@ -73,6 +73,7 @@ class Call {
   std::function<void(Instant, std::optional<Duration>)> on_reusable;
 
  private:
+  void add_body(std::string_view more, bool is_last);
   void take_tail();
   bool has_taken_more();
   /// For how long the other end may do nothing.
@@ -105,7 +106,9 @@ class Call {
   std::string outgoing_;
   std::string_view unsent_;  // the end of outgoing_
   std::uint64_t sent_bytes_ = 0;
-  std::uint64_t tail_bytes_ = 0;  // that have been sent, or are in outgoing_
+  std::uint64_t body_bytes_ = 0;  // that have been sent, or are in outgoing_
+  std::string withheld_;          // the body behind those
+  size_t padding_ = 0;            // at the end of what has arrived
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
   Instant last_sent_;
