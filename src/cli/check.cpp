@@ -109,6 +109,17 @@ std::vector<Finding> check_ledger_key(const identity::Profile& profile) {
   }
 }
 
+/// Other users may be denied what the gateway is allowed.
+std::vector<Finding> check_namespaces() {
+  try {
+    if (::geteuid() == 0) run_checked({{"unshare", "--user", "--net", "true"}});
+    return {};
+  } catch (const Error& error) {
+    return {{Level::error, "kernel", fmt::format("a shard cannot make its namespaces: {}", error.what()),
+             "raise user.max_user_namespaces and user.max_net_namespaces with sysctl"}};
+  }
+}
+
 /// Routers keep sending a dead machine its share until they notice.
 std::vector<Finding> check_siblings(const config::Site& site) {
   if (site.machines.size() == 1) return {};
@@ -150,6 +161,7 @@ std::vector<Finding> check_machine(const Context& context) {
     add(filter::check_site(mesh, machine, daemon_answers(context)));
   }
   if (self->role != config::Role::gateway) return findings;
+  add(check_namespaces());
   add(check_ledger_key(profile));
   const config::Origin& origin = *mesh.find_origin(mesh.find_gateway(self->id)->origin);
   for (const auto& service : mesh.services) {

@@ -12,6 +12,7 @@ namespace seawall::cli {
 namespace {
 
 constexpr Duration kCallTimeout = 120s;
+constexpr Duration kGlanceTimeout = 2s;
 /// Long enough for an election.
 constexpr Duration kRetryPeriod = 10s;
 
@@ -54,10 +55,7 @@ struct Context::Connection {
 Context::Context() = default;
 Context::~Context() = default;
 
-http::Response Context::call_raw(const http::Request& request) {
-  if (request.body.size() > http::kMaxBodyBytes) {
-    throw InputError("a call may carry at most {} MiB", http::kMaxBodyBytes >> 20);
-  }
+Context::Connection& Context::connection() {
   if (!connection_) {
     const auto profile = identity::Profile::load(directories.config);
     if (!is_user(profile.self.role)) {
@@ -71,7 +69,30 @@ http::Response Context::call_raw(const http::Request& request) {
                                             http::Client(endpoint, profile.folder));
     }
   }
-  auto& controllers = connection_->controllers;
+  return *connection_;
+}
+
+void Context::shun_abandoned_stores() {
+  auto& controllers = connection().controllers;
+  if (controllers.size() == 1) return;
+  const http::Json::json_pointer field("/store/founded_unix_ms");
+  std::map<std::string, std::uint64_t> founded;
+  std::uint64_t latest = 0;
+  for (auto& [name, client] : controllers) {
+    const auto node =
+        http::Json::parse(client.send({"GET", "/v1/node"}, kGlanceTimeout).body, nullptr, false);
+    if (node.contains(field)) latest = std::max(latest, founded[name] = node.at(field));
+  }
+  std::erase_if(controllers, [&](const auto& controller) {
+    return founded.contains(controller.first) && founded[controller.first] < latest;
+  });
+}
+
+http::Response Context::call_raw(const http::Request& request) {
+  if (request.body.size() > http::kMaxBodyBytes) {
+    throw InputError("a call may carry at most {} MiB", http::kMaxBodyBytes >> 20);
+  }
+  auto& controllers = connection().controllers;
   for (const Instant deadline = Clock::now() + kRetryPeriod;; std::this_thread::sleep_for(200ms)) {
     std::string failures;
     bool any_is_up = false;

@@ -34,8 +34,14 @@ class Context {
   /// Prints `value` under --json, and otherwise calls `for_people`.
   void print(const http::Json& value, const std::function<void()>& for_people) const;
 
+  /// From now on, calls no controller whose store another's has replaced. It may not have heard of that yet.
+  void shun_abandoned_stores();
+
  private:
   struct Connection;
+
+  Connection& connection();
+
   std::unique_ptr<Connection> connection_;
 };
 

@@ -215,7 +215,11 @@ void restore(Context& context, WriteOptions options) {
   options.no_wait = true;
   const std::string file = read_input(options.file);
   rules::read_backup(file);
-  context.call_raw(with_options(options, {"POST", "/v1/rules/restore", {}, rules::compress_backup(file)}));
+  context.shun_abandoned_stores();
+  const http::Request request{"POST", "/v1/rules/restore", {}, rules::compress_backup(file)};
+  const Json result = Json::parse(context.call_raw(with_options(options, request)).body);
+  if (result.contains("warning"))
+    fmt::print(stderr, "seawall: {}\n", result.at("warning").get<std::string>());
   resume(context, {{"after_restore", true}});
 }
 
@@ -235,7 +239,10 @@ void add_backup_commands(CLI::App& rules, Context& context) {
   rules
       .add_subcommand("resume",
                       "After a loss of the controllers' store: give the sites the rules that it has now")
-      ->callback([&context] { resume(context); });
+      ->callback([&context] {
+        context.shun_abandoned_stores();
+        resume(context);
+      });
 }
 
 /// A subcommand with the options that every write has.

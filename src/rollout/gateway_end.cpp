@@ -2,14 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include <sstream>
-
 #include "base/error.hpp"
-#include "base/random.hpp"
 #include "base/state_file.hpp"
 #include "node/node.hpp"
 #include "rollout/gateway_logic.hpp"
 #include "rollout/thread.hpp"
+#include "rollout/version_file.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rollout {
@@ -26,8 +24,7 @@ class GatewayEnd::Shell {
       : mesh_(node.mesh()),
         partners_file_(node.loop(), node.directories().state / "partners"),
         request_rules_file_(node.loop(), node.directories().state / "request-rules"),
-        version_file_(node.loop(), node.directories().state / "rules-version"),
-        authority_(node.authority()),
+        version_(node),
         thread_(node.loop(), 1),
         logic_(mesh_, on_thread(thread_)),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
@@ -46,13 +43,14 @@ class GatewayEnd::Shell {
     });
     load_partners();
     load_request_rules();
-    load_version();
+    logic_.remember(version_.newest());
     mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
     node.add_need("the newest request rules, so it serves nobody", [this] { return !is_behind(); });
     node.add_need("a disk that takes its copy of the rules", [this] {
-      return !version_file_.has_failed() && !request_rules_file_.has_failed() && !partners_file_.has_failed();
+      return !version_.file().has_failed() && !request_rules_file_.has_failed() &&
+             !partners_file_.has_failed();
     });
     node.add_status("rules", [this] {
       return http::Json{{"holds", logic_.archive().newest().value},
@@ -113,34 +111,13 @@ class GatewayEnd::Shell {
     request_rules_file_.save(to_text(request_rules()));
   }
 
-  /// The version, its term, and a checksum that also shows whose mesh wrote them.
-  [[nodiscard]] std::string to_line(Stamp stamp) const {
-    const std::string numbers = fmt::format("{} {}", stamp.version.value, stamp.term.value);
-    return fmt::format("{} {}\n", numbers, stable_hash(numbers) ^ authority_);
-  }
-
-  void load_version() {
-    if (!exists(version_file_.path())) return;
-    Stamp stamp;
-    const std::string line = read_file(version_file_.path());
-    std::istringstream(line) >> stamp.version.value >> stamp.term.value;
-    is_from_0_2_0_ = line == fmt::format("{}\n", stamp.version.value);
-    if (!is_from_0_2_0_ && line != to_line(stamp))
-      return spdlog::warn("ignoring {}, which is damaged or another mesh's", version_file_.path().string());
-    saved_ = stamp;
-    logic_.remember(stamp);
-  }
-
   void save_version() {
-    if (logic_.received().version < (is_from_0_2_0_ ? saved_.version : saved_.version.next())) return;
-    is_from_0_2_0_ = false;
-    saved_ = logic_.received();
-    version_file_.save(to_line(saved_),
-                       [this, version = saved_.version] { logic_.note_on_disk(version, Clock::now()); });
+    const Stamp stamp = logic_.received();
+    version_.save(stamp, [this, stamp] { logic_.note_on_disk(stamp.version, Clock::now()); });
   }
 
   void tick(Instant now) {
-    logic_.set_disk_works(!version_file_.is_stuck());
+    logic_.set_disk_works(!version_.file().is_stuck());
     logic_.tick(now);
     save_request_rules();
     if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(logic_.leader()), mesh::Topic::abuse)) return;
@@ -169,10 +146,7 @@ class GatewayEnd::Shell {
   StateFile partners_file_;
   StateFile request_rules_file_;
   std::vector<rules::Record> saved_request_rules_;
-  StateFile version_file_;
-  std::uint64_t authority_;
-  Stamp saved_;
-  bool is_from_0_2_0_ = false;  // The file, which then has only the version.
+  VersionFile version_;
   ThreadPool thread_;
   GatewayLogic logic_;
   wire::Abusers abusers_;

@@ -23,7 +23,7 @@ class GatewayLogic {
   /// Those that an earlier run knew.
   void restore(Partners partners) { partners_ = std::move(partners); }
   void restore(std::vector<rules::Record> request_rules);
-  /// What an earlier run had received. It shows a loss of the store even if every node has restarted.
+  /// What an earlier run had received.
   void remember(Stamp stamp) {
     once_received_ = stamp;
     on_disk_ = stamp.version;

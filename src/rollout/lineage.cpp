@@ -44,16 +44,26 @@ void Claims::hear(NodeId node, const wire::Ask& ask) {
                    {{ask.once_received()}, {ask.once_received_term()}}};
 }
 
+Claims::Claim Claims::claim_of(NodeId node) const {
+  const auto claim = claims_.find(node);
+  return claim == claims_.end() ? Claim{} : claim->second;
+}
+
 bool Claims::are_enough(const stored::State& state) const {
-  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
-  const size_t heard = std::ranges::count_if(gateways_, [&](NodeId id) { return claims_.contains(id); });
+  if (reached_by_majority(sites_, [&](NodeId id) { return claim_of(id).received.version; }) != Version{})
+    return true;
+  const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
+  const size_t heard = std::ranges::count_if(gateways_, is_heard);
   const size_t with_rules =
       std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
-  const bool are_gateways_enough = was_just_forced
-                                       ? with_rules == gateways_.size()
-                                       : 2 * heard > gateways_.size() || 2 * with_rules >= gateways_.size();
-  return are_gateways_enough ||
-         reached_by_majority(sites_, [&](NodeId id) { return highest_at(id); }) != Version{};
+  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
+  if (was_just_forced) return with_rules == gateways_.size();
+  if (2 * heard <= gateways_.size() && 2 * with_rules < gateways_.size()) return false;
+  const bool was_just_founded = epoch_.founded_ms != 0 && epoch_.founded_ms == epoch_.resumed_ms;
+  if (heard == gateways_.size() || was_just_founded) return true;
+  // What was acknowledged without these gateways had reached every site.
+  return std::ranges::any_of(sites_, is_heard) &&
+         std::ranges::none_of(sites_, [&](NodeId site) { return knows_more(site, state); });
 }
 
 bool Claims::is_foreign(Stamp stamp, const stored::State& state) const {
@@ -67,23 +77,26 @@ bool Claims::is_foreign(Stamp stamp, const stored::State& state) const {
   return precedes(skipper, stamp.term) && stamp.term < leader_;
 }
 
+bool Claims::knows_more(NodeId node, const stored::State& state) const {
+  const Claim claim = claim_of(node);
+  return is_foreign(claim.received, state) || is_foreign(claim.once_received, state);
+}
+
 bool Claims::has_strayed(NodeId node, const stored::State& state) const {
-  const auto claim = claims_.find(node);
-  return claim != claims_.end() &&
-         (is_foreign(claim->second.received, state) || is_foreign(claim->second.once_received, state));
+  if (std::ranges::count(gateways_, node) > 0) return knows_more(node, state);
+  return is_foreign(claim_of(node).received, state);
 }
 
 bool Claims::show_loss(const stored::State& state) const {
   if (epoch_.replaces_another() && state.head() == 0) return true;
-  const auto strayed = [&](NodeId node) { return has_strayed(node, state); };
-  return std::ranges::any_of(gateways_, strayed) ||
-         2 * static_cast<size_t>(std::ranges::count_if(sites_, strayed)) > sites_.size();
+  const auto is_witness = [&](NodeId node) { return knows_more(node, state); };
+  return std::ranges::any_of(gateways_, is_witness) ||
+         2 * static_cast<size_t>(std::ranges::count_if(sites_, is_witness)) > sites_.size();
 }
 
 Version Claims::highest_at(NodeId node) const {
-  const auto claim = claims_.find(node);
-  if (claim == claims_.end()) return {};
-  return std::max(claim->second.received.version, claim->second.once_received.version);
+  const Claim claim = claim_of(node);
+  return std::max(claim.received.version, claim.once_received.version);
 }
 
 Version Claims::seen() const {

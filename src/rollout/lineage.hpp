@@ -31,12 +31,13 @@ class Claims {
   void hear(NodeId node, const wire::Ask& ask);
 
   /// Whether those that were heard would know of any acknowledged version: most sites with their rules, half
-  /// of the gateways with theirs, or most gateways. A store that was just forced needs those sites or every
-  /// gateway's rules, since versions are acknowledged however many gateways are away.
+  /// of the gateways with theirs, or most gateways. While a gateway is missing, the others also need a site,
+  /// and none that remembers more. A store that was just forced needs most sites' or every gateway's rules.
   [[nodiscard]] bool are_enough(const stored::State& state) const;
-  /// Whether that node has a version that the log lacks.
+  /// Whether that node has a version that the log lacks. What a site only remembers is left out, since a
+  /// skip for its sake would hide the loss from the nodes that are yet to return.
   [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;
-  /// Whether a gateway has one, or most sites. One site's word must not stop the log. An empty store in
+  /// Whether a gateway has had one, or most sites. One site's word must not stop the log. An empty store in
   /// place of another has lost everything, whatever the nodes say.
   [[nodiscard]] bool show_loss(const stored::State& state) const;
   /// The highest number at a gateway, or at most sites.
@@ -49,6 +50,8 @@ class Claims {
     Stamp once_received;
   };
 
+  [[nodiscard]] Claim claim_of(NodeId node) const;
+  [[nodiscard]] bool knows_more(NodeId node, const stored::State& state) const;
   [[nodiscard]] bool is_foreign(Stamp stamp, const stored::State& state) const;
 
   store::Term leader_;

@@ -3,14 +3,17 @@
 #include <spdlog/spdlog.h>
 
 #include "base/error.hpp"
+#include "identity/profile.hpp"
 #include "node/node.hpp"
 #include "rollout/site_logic.hpp"
+#include "rollout/version_file.hpp"
 #include "rules/text.hpp"
 
 namespace seawall::rollout {
 namespace {
 
 constexpr Duration kLongestOverride = 24h;
+constexpr Duration kRestAfterSaving = 1s;
 
 double seconds_left(Instant until) {
   return std::max(0.0, to_seconds(until - Clock::now()));
@@ -23,7 +26,9 @@ class SiteEnd::Shell {
   Shell(node::Node& node, SiteHooks hooks)
       : node_(node),
         logic_(node.mesh(), std::move(hooks), node.config().rules.capacity),
+        version_(node),
         timer_(node.loop(), [this](Instant now) { work(now); }) {
+    logic_.remember(version_.newest());
     node.mesh().on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
       logic_.handle_answer(from, payload, Clock::now());
     });
@@ -55,11 +60,19 @@ class SiteEnd::Shell {
     logic_.work(now);
     timer_.set(logic_.next_due());
     hurry(node_.loop(), logic_.next_due());
+    save_version(now);
     const bool leased = logic_.lease_until() > now;
     if (leased == std::exchange(leased_, leased)) return;
     lapses_ += leased ? 0 : 1;
     if (leased) return spdlog::info("holding a lease, at rule version {}", logic_.enforced().value);
     spdlog::warn("the lease has lapsed, at rule version {}", logic_.enforced().value);
+  }
+
+  void save_version(Instant now) {
+    if (node_.profile().is_standby || now < next_save_ || logic_.received() <= version_.newest().version)
+      return;
+    next_save_ = now + kRestAfterSaving;
+    version_.save({logic_.received(), logic_.received_term()});
   }
 
   [[nodiscard]] http::Json describe() const {
@@ -85,6 +98,8 @@ class SiteEnd::Shell {
 
   node::Node& node_;
   SiteLogic logic_;
+  VersionFile version_;
+  Instant next_save_;
   Timer timer_;
   bool leased_ = false;
   unsigned lapses_ = 0;

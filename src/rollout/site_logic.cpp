@@ -106,6 +106,8 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_wants_log(peer.role == Role::controller || peer.id == stand_in_);
   ask.set_received(received().value);
   ask.set_received_term(subscriber_.term().value);
+  ask.set_once_received(once_received_.version.value);
+  ask.set_once_received_term(once_received_.term.value);
   ask.set_fresh_start(subscriber_.fresh_start());
   ask.set_pages(subscriber_.pages_taken());
   ask.set_request_rules_digest(released_request_rules_.value);

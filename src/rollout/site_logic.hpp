@@ -17,6 +17,8 @@ class SiteLogic {
 
   void handle_answer(const mesh::Peer& from, ByteView payload, Instant now);
   void handle_page(const mesh::Peer& from, ByteView payload);
+  /// What an earlier run had received.
+  void remember(Stamp stamp) { once_received_ = stamp; }
   void handle_session(const mesh::Peer& peer, Instant now);
   /// Call at next_due(), which each of the other calls may move.
   void work(Instant now);
@@ -26,6 +28,7 @@ class SiteLogic {
   void override_until(Instant until);
 
   [[nodiscard]] Version enforced() const { return lease_.enforced(); }
+  [[nodiscard]] store::Term received_term() const { return subscriber_.term(); }
   [[nodiscard]] Version received() const { return subscriber_.received(); }
   [[nodiscard]] std::optional<Instant> lease_until() const { return lease_.until(); }
   [[nodiscard]] Instant overridden_until() const { return overridden_until_; }
@@ -48,6 +51,7 @@ class SiteLogic {
   SiteHooks hooks_;
   rules::Capacity capacity_;
   Subscriber subscriber_;
+  Stamp once_received_;
   Installer installer_{hooks_};
   Lease lease_;
   store::Term enforced_term_;

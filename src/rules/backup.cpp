@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/error.hpp"
+#include "rules/request_match.hpp"
 #include "rules/text.hpp"
 #include "rules/words.hpp"
 
@@ -18,6 +19,18 @@ constexpr std::string_view kLastLine = "# end";
 constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
 constexpr size_t kMaxBackupBytes = size_t{512} << 20;
 constexpr std::string_view kMadeAt = "\n# made at Unix time ";
+constexpr std::string_view kAccountsOf = "\n# accounts of the profiles ";
+
+std::string accounts_line(std::uint64_t authority) {
+  return fmt::format("{}{:016x}", kAccountsOf, authority);
+}
+
+bool names_account(const Record& record) {
+  return record.request && std::ranges::any_of(RequestMatch::parse(record.request.text()).conditions,
+                                               [](const auto& condition) {
+                                                 return condition.field.kind == RequestField::Kind::account;
+                                               });
+}
 
 /// Zero if the backup does not say.
 std::time_t age_of(std::string_view header, std::time_t unix_time) {
@@ -32,7 +45,7 @@ std::time_t age_of(std::string_view header, std::time_t unix_time) {
 
 }  // namespace
 
-std::string write_backup(const Book& book, LogTime now, std::time_t unix_time) {
+std::string write_backup(const Book& book, LogTime now, std::time_t unix_time, std::uint64_t authority) {
   std::vector<Record> records;
   book.table().for_each([&](const Record& record) {
     if (record.list != kMeshListId && (record.expires == 0 || record.expires > now))
@@ -44,6 +57,7 @@ std::string write_backup(const Book& book, LogTime now, std::time_t unix_time) {
   std::string text(kFirstLine);
   if (std::ranges::any_of(records, [](const Record& record) { return record.expires != 0; }))
     text += fmt::format("{}{}", kMadeAt, unix_time);
+  if (authority != 0 && std::ranges::any_of(records, names_account)) text += accounts_line(authority);
   text += '\n';
   if (records.empty()) text += fmt::format("{}\n", kNoRulesLine);
   ListId list = kMeshListId;
@@ -96,6 +110,11 @@ Edit read_backup(std::string_view file, std::time_t unix_time) {
     if (record.expires != 0) record.expires -= age;
   }
   return edit;
+}
+
+bool has_foreign_accounts(std::string_view file, std::uint64_t authority) {
+  const size_t line = file.find(kAccountsOf);
+  return line != std::string_view::npos && !file.substr(line).starts_with(accounts_line(authority));
 }
 
 std::string compress_backup(std::string_view file) {

@@ -11,7 +11,11 @@ namespace seawall::rules {
 /// A line of a backup that is empty by right. 0.2.0 also gave empty ones after it had lost its rules.
 constexpr std::string_view kNoRulesLine = "# no rules";
 
-std::string write_backup(const Book& book, LogTime now, std::time_t unix_time = 0);
+/// `authority` names the mesh's profiles, whose key made the digests in `account` rules.
+std::string write_backup(const Book& book, LogTime now, std::time_t unix_time = 0,
+                         std::uint64_t authority = 0);
+/// Whether it has such rules from other profiles.
+bool has_foreign_accounts(std::string_view file, std::uint64_t authority);
 
 /// The edit that restores it, without the rules that have expired since. Throws InputError for a bad line.
 Edit read_backup(std::string_view file, std::time_t unix_time = 0);

@@ -48,8 +48,11 @@ EtcdStore::EtcdStore(node::Node& node, Force force)
                 [this] { return !member_.is_outdated(); });
   node.add_need("half of the gateways, or the other controllers, to keep a write safe",
                 [this] { return !term_ || takes_writes(); });
-  node.add_status("store",
-                  [this] { return http::Json{{"state", member_.describe()}, {"leads", term_.has_value()}}; });
+  node.add_status("store", [this] {
+    return http::Json{{"state", member_.describe()},
+                      {"leads", term_.has_value()},
+                      {"founded_unix_ms", member_.epoch().founded_ms}};
+  });
   node.add_metrics([this](node::Metrics& metrics) {
     metrics.gauge("store_serving", "Whether this controller is part of a quorum.",
                   member_.has_quorum() ? 1 : 0);

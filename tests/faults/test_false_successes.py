@@ -7,7 +7,6 @@ from test_acme import DNS_PROVIDER, start_authority
 
 from rig.certificates import certificate
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import SOURCE, require, run, sh
 
 # A gateway's host whose /etc/seawall is ./etc, and whose reloads succeed.
@@ -31,11 +30,14 @@ def renew(words=""):
                "--server https://127.0.0.1:14000/dir --dns.resolvers 127.0.0.1:8053 --dns.disable-cp")
 
 
-def test_renew_certificate_hands_out_a_certificate_for_the_names_that_it_was_given():
+@pytest.mark.parametrize("knows_order", [True, False])
+def test_renew_certificate_hands_out_a_certificate_for_the_names_that_it_was_given(knows_order):
     start_authority()
     provide(ssh=SSH, dns=DNS_PROVIDER)
     first = renew()
     require(first.code == 0, first.text)
+    if not knows_order:
+        os.remove(".lego/certificates/payments.order")
     assert renew("--domains shop.example").code == 0
     assert "shop.example" in sh(f"openssl x509 -in {INSTALLED} -noout -ext subjectAltName")
 
@@ -53,7 +55,6 @@ def test_a_cut_copy_leaves_a_gateway_its_good_certificate():
     assert INSTALLED.read_text() == good, "the file is empty"
 
 
-@pytest.mark.open_bug("`check` examines nothing of a gateway's kernel")
 def test_check_notices_a_host_that_allows_no_user_namespaces():
     """The setting is that of a user namespace of the test's own, and not the machine's."""
     def check(most):
@@ -65,5 +66,4 @@ def test_check_notices_a_host_that_allows_no_user_namespaces():
     mesh.install("a1")
     usual, hardened = check(1000), check(0)
     require(usual.code == 0, usual.text)
-    with excused_if(hardened.code == 0):
-        assert hardened.code != 0 and "namespace" in hardened.text, hardened.text
+    assert hardened.code != 0 and "namespace" in hardened.text, hardened.text

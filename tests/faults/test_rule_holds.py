@@ -1,9 +1,13 @@
 """What an operator does while the store is in doubt loses no rule, and stops no payment."""
 import time
+from pathlib import Path
+
+import pytest
 
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.shell import paced, require, until
+from rig.open_bug import excused_if
+from rig.shell import paced, require, sh, until
 
 
 def lose_the_store(mesh):
@@ -35,6 +39,36 @@ def test_a_forced_store_gives_no_backup_on_the_word_of_a_gateway_that_was_away()
     assert "11.0.0.9" in mesh.must("rules list")
 
 
+@pytest.mark.parametrize("site", ["keeps_its_disk", pytest.param("only_an_absent_gateway_knows", marks=pytest.mark.open_bug(
+    "nothing tells this from a power cut, after which one dead gateway must not keep the mesh dark"))])
+def test_an_old_disk_gives_no_backup_on_the_word_of_a_gateway_that_was_away(site):
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
+    mesh.must("rules add drop 11.0.0.1")
+    mesh.kill("b1", "c-1")
+    sh("cp -a state-c-1 old")
+    mesh.start("c-1")
+    require(until(lambda: mesh.ctl("rules add drop 11.0.0.2").code == 0, 60), "no rule is acknowledged")
+    newest = mesh.local("s1", "/v1/lease")["enforced"]
+    mesh.must("rules backup rules.txt")
+    time.sleep(3)  # for the site to note the version
+    mesh.kill("c-1", "a1")
+    mesh.kill("s1", wipe=site != "keeps_its_disk")
+    sh("mv state-c-1 new; mv old state-c-1")
+    mesh.start("c-1", "b1")
+    require(until(lambda: mesh.ctl("rules list").code == 0, 40), "no controller leads")
+    assert mesh.ctl("rules backup rules.txt").code != 0
+    mesh.start("s1")
+    require(until(lambda: mesh.local("s1", "/v1/lease").get("enforced") or "ON HOLD" in mesh.ctl("rules status").text, 40),
+            "the site was not heard")
+    enforced = mesh.local("s1", "/v1/lease")["enforced"]
+    mesh.ctl("rules backup rules.txt")
+    mesh.start("a1")
+    with excused_if(until(lambda: "ON HOLD" in mesh.ctl("rules status").text, 30)):
+        assert enforced == 0 and "11.0.0.2" in Path("rules.txt").read_text()
+    mesh.must("rules restore rules.txt")
+    assert until(lambda: mesh.local("s1", "/v1/lease")["enforced"] > newest, 20)
+
+
 def test_a_gateway_refuses_to_restart_until_a_hold_ends():
     mesh = Mesh({"a": ["a1", "a2"]}).up()
     mesh.must("rules backup rules.txt")
@@ -49,9 +83,17 @@ def test_a_gateway_refuses_to_restart_until_a_hold_ends():
 def test_a_version_does_not_fall_when_the_store_is_lost_again_soon():
     mesh = Mesh().up()
     mesh.must("rules backup rules.txt")
+    mesh.kill("c-1")
+    sh("cp -a state-c-1 old")
     for _ in range(2):
         lose_the_store(mesh)
         mesh.must("rules restore rules.txt")
+    # Unlike an empty disk, an old one hears the nodes' numbers before it skips.
+    mesh.kill("c-1", wipe=True)
+    sh("mv old state-c-1")
+    mesh.start("c-1")
+    require(until(lambda: "ON HOLD" in mesh.ctl("rules status").text, 30), "no hold")
+    mesh.must("rules restore rules.txt")
     before = mesh.local("s1", "/v1/lease")["enforced"]
     mesh.kill("a1", "s1")
     lose_the_store(mesh)

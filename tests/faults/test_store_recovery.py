@@ -37,10 +37,10 @@ def lose_the_store(mesh):
     require(until(lambda: is_on_hold(mesh), 60), "the log was not put on hold")
 
 
-def wall(mesh, away, verb):
+def wall(mesh, away, verb, others=None):
     """Adds or deletes the routes that part those nodes from the others."""
     for one in away:
-        for other in set(mesh.nodes()) - set(away):
+        for other in others or set(mesh.nodes()) - set(away):
             sh(f"ip -n {one} route {verb} blackhole {mesh.address[other]}; ip -n {other} route {verb} blackhole {mesh.address[one]}")
 
 
@@ -154,6 +154,19 @@ def test_a_forced_store_is_heeded_although_the_abandoned_one_resumed_later():
     assert until(lambda: mesh.ctl("rules resume").code == 0, 40)
     assert until(lambda: writes(mesh, "drop 192.0.2.2"), 20)
     assert until(lambda: mesh.router.answers_syn(1, "192.0.2.1") and not mesh.router.answers_syn(1, "192.0.2.2"), 10)
+
+
+def test_an_abandoned_store_does_not_confirm_the_end_of_the_forced_ones_hold():
+    mesh = Mesh(controllers=3).up()
+    others, survivor = mesh.controllers[:2], mesh.controllers[2]
+    mesh.stop(survivor)
+    wall(mesh, [survivor], "add")
+    require(until(lambda: writes_at(others[0], "drop 192.0.2.1"), 60), "the others take no write")
+    wall(mesh, [survivor], "del", ["s1"])
+    mesh.start(survivor, words="--force-store")
+    require(until(lambda: is_on_hold(mesh), 60), "the log was not put on hold")
+    assert until(lambda: mesh.ctl("rules resume").code == 0, 40)
+    assert not is_on_hold(mesh)
 
 
 def test_one_of_two_gateways_with_an_empty_disk_does_not_clear_an_empty_store():

@@ -4,6 +4,8 @@
 
 **Cause.** `check_machine` examines nothing of a gateway's kernel.
 
-**Fix.** It is not fixed yet. One try had `check` make a shard's namespaces and add a route with BBR. It passed this test, but failed the deployment guide and three other tests of `check`, and was taken back.
+**Failed try.** `check` set up a whole shard's namespaces. That writes to `/proc/sys`, which is read-only in a container, so the deployment guide failed.
 
-**Test.** `test_check_notices_a_host_that_allows_no_user_namespaces` in `tests/faults/test_false_successes.py` is expected to fail.
+**Fix.** As root, `check` makes the two namespaces and does nothing in them.
+
+**Test.** `test_check_notices_a_host_that_allows_no_user_namespaces` in `tests/faults/test_false_successes.py`.

@@ -4,7 +4,7 @@
 
 **Cause.** Half of the gateways were enough to trust the store. But versions are acknowledged however many gateways are away.
 
-**Fix.** A store that was just forced needs the rules of every gateway, or of most sites. A lone controller that starts from an old disk, unforced, still trusts most gateways. That case is open: it looks like a plain power cut, after which one dead gateway must not keep the mesh dark.
+**Fix.** A store that was just forced needs the rules of every gateway, or of most sites. [An old disk that is not forced](absent-gateway-vouches-for-an-old-disk.md) needed more.
 
 **Cost.** After a forcing, with a gateway gone and the sites restarted, the operator must restore or resume.
 

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_a_version_does_not_fall_when_the_store_is_lost_again_soon` in `tests/faults/test_rule_holds.py`.
+**Test.** `test_a_version_does_not_fall_when_the_store_is_lost_again_soon` in `tests/faults/test_rule_holds.py`. It needs an old disk, because an empty store skips before it has heard any node.

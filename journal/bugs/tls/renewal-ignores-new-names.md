@@ -4,7 +4,7 @@
 
 **Cause.** `is_due` looks only at the dates.
 
-**Fix.** The script keeps its domain and options beside the certificate, and orders a new one when they differ. A certificate from an earlier script is taken to match the first run's options.
+**Fix.** The script keeps its domain and options beside the certificate, and orders a new one when they differ. A certificate from an earlier script has no such record, so its names are compared with the options.
 
 **Cost.** Any change of the options orders a certificate.
 

@@ -104,8 +104,8 @@ void get_backup(const Routes& routes, const Call& call) {
   auto response = std::make_shared<Response>(Response{.content_type = "text/plain"});
   inspect(
       call,
-      [response, now = call.leader.clock()](const Book& book) {
-        response->body = rules::write_backup(book, now, std::time(nullptr));
+      [response, now = call.leader.clock(), authority = routes.node().authority()](const Book& book) {
+        response->body = rules::write_backup(book, now, std::time(nullptr), authority);
         if (response->body.size() <= http::kMaxBodyBytes) return;
         // So that it fits through the mesh. The controller that was called expands it.
         *response = {.content_type = rules::kCompressedBackupType,

@@ -7,7 +7,7 @@
 namespace seawall::rollout::api {
 
 constexpr const char* kMayHaveLostRules =
-    "the store may have lost rules: too few gateways have been heard to tell";
+    "the store may have lost rules: too few gateways and sites have been heard to tell";
 
 /// Typed access to a call's query. Each throws InputError.
 class Parameters {

@@ -19,6 +19,9 @@ using rules::Edit;
 constexpr std::string_view kListsPath = "/v1/rules/lists/";
 constexpr std::string_view kDefaultList = "manual";
 constexpr size_t kMaxShownChanges = 100'000;
+constexpr const char* kForeignAccounts =
+    "the backup was made with other profiles, so its `account` rules match nobody unless you kept "
+    "account.key; add them again with the digests that `seawall rules account` now gives";
 
 std::vector<std::string_view> write_parameters(std::vector<std::string_view> own) {
   own.insert(own.end(), {"id", "note", "force", "dry_run", "limit", "wait", "timeout_s"});
@@ -37,6 +40,8 @@ struct Reply {
   bool wait;
   Duration patience;
   size_t shown_changes;
+  /// Set while the edit is made, off the loop.
+  std::shared_ptr<std::string> warning = std::make_shared<std::string>();
 };
 
 Json describe_dry_run(const Verdict& verdict, size_t shown_changes) {
@@ -67,6 +72,7 @@ void answer(Leader& leader, const Verdict& verdict, const Reply& reply) {
   const Version version{verdict.receipt.version()};
   const auto send = [&leader, version, result = describe_effect(verdict.receipt), reply]() mutable {
     result["acknowledged"] = leader.acknowledged() >= version;
+    if (!reply.warning->empty()) result["warning"] = *reply.warning;
     reply.respond(Response::json(result));
   };
   leader.await_acknowledgement(reply.wait && !leader.is_on_hold() ? version : Version{}, reply.patience,
@@ -161,18 +167,21 @@ void clear(const Call& call) {
   submit(call.leader, std::move(submission), Reply(call));
 }
 
-void restore(const Call& call) {
+void restore(const Routes& routes, const Call& call) {
+  const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
-  submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body] {
+  submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body,
+                          authority = routes.node().authority(), warning = reply.warning] {
     const std::string file = rules::expand_backup(body);
     Edit edit = rules::read_backup(file, std::time(nullptr));
     edit.force = options.force;
     edit.dry_run = options.dry_run;
     if (edit.lists.empty() && !edit.force && file.find(rules::kNoRulesLine) == std::string::npos)
       throw InputError("the backup has no rules; force it to empty every list");
+    if (rules::has_foreign_accounts(file, authority)) *warning = kForeignAccounts;
     return edit;
   };
-  submit(call.leader, std::move(submission), Reply(call));
+  submit(call.leader, std::move(submission), reply);
 }
 
 /// The call that completes a restore says nothing of the plan, which has its own backup.
@@ -234,7 +243,7 @@ void add_write_routes(Routes& routes) {
   routes.add("DELETE", list_path, write_parameters({}), clear);
   routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
              std::bind_front(undo, std::cref(routes)));
-  routes.add("POST", "/v1/rules/restore", write_parameters({}), restore);
+  routes.add("POST", "/v1/rules/restore", write_parameters({}), std::bind_front(restore, std::cref(routes)));
   routes.add("POST", "/v1/rules/resume", {}, std::bind_front(resume, std::cref(routes)));
 }
 

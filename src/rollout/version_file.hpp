@@ -1,0 +1,31 @@
+// The newest rule version that a site or gateway has had. It shows a loss of the store even if every node has
+// restarted.
+#pragma once
+
+#include "base/state_file.hpp"
+#include "node/node.hpp"
+#include "rollout/protocol.hpp"
+
+namespace seawall::rollout {
+
+class VersionFile {
+ public:
+  explicit VersionFile(node::Node& node);
+
+  /// Does nothing unless that version is newer.
+  void save(Stamp stamp, std::function<void()> on_saved = [] {});
+
+  /// At first an earlier run's, or zero if the file is missing, damaged or another mesh's.
+  [[nodiscard]] Stamp newest() const { return newest_; }
+  [[nodiscard]] const StateFile& file() const { return file_; }
+
+ private:
+  [[nodiscard]] std::string to_line(Stamp stamp) const;
+
+  StateFile file_;
+  std::uint64_t authority_;
+  Stamp newest_;
+  bool is_from_0_2_0_ = false;  // The file, which then has only the version.
+};
+
+}  // namespace seawall::rollout
