@@ -5,8 +5,9 @@
 
 namespace seawall::mesh {
 
-constexpr std::uint64_t kKnowsExits = 1U << 0;  ///< flows::Frame::Kind::exit
+constexpr std::uint64_t kKnowsExits = 1U << 0;   ///< flows::Frame::Kind::exit
+constexpr std::uint64_t kDatesHellos = 1U << 8;  ///< wire::kDateFlight
 
-constexpr std::uint64_t kCapabilities = kKnowsExits;
+constexpr std::uint64_t kCapabilities = kKnowsExits | kDatesHellos;
 
 }  // namespace seawall::mesh

@@ -1,4 +1,4 @@
-// A node's sessions, without a socket or a clock: it dials, accepts and pings, and keeps its lanes' tables.
+// A node's sessions, without a socket or a timer: it dials, accepts and pings, and keeps its lanes' tables.
 //
 // Sites dial everyone; between gateways and controllers the lower id dials. Only a dialler repeats itself.
 // Its shell passes each packet to the main lane, and calls poll() when asked to and when the last poll said.
@@ -54,11 +54,14 @@ class Transport final : Lane::Control {
   };
 
   // transport_dialling.cpp: how sessions begin and end
+  static std::uint64_t unix_ns();
   [[nodiscard]] bool dials(const config::Member& other) const;
   void dial_missing_peers(Instant now);
   void repeat_flight(Attempt& attempt);
   bool receive_flight(const Route& route, ByteView packet, Instant now);
   void decline(const Route& route, const wire::HandshakeHeader& flight, Instant now);
+  void note_hello_source(SessionId session, const IpAddress& source);
+  bool receive_date(const Flight& date, const Route& route);
   bool is_replayed(const Flight& hello, const Route& route);
   Attempt* accept(const Flight& hello, Instant now);
   void confirm(ByteView packet, Instant now);
@@ -93,7 +96,8 @@ class Transport final : Lane::Control {
   absl::flat_hash_map<NodeId, std::unique_ptr<Session>> sessions_;
   std::map<SessionId, Attempt> attempts_;
   absl::flat_hash_map<SessionId, IpAddress> hello_sources_;
-  std::deque<SessionId> hellos_;  // its keys, oldest first
+  std::deque<std::pair<SessionId, std::uint64_t>> hellos_;  // its keys with their Unix times, oldest first
+  std::uint64_t remembers_since_ns_ = unix_ns();
   absl::flat_hash_map<NodeId, RunId> replaced_runs_;
   std::map<NodeId, Mismatch> mismatches_;
   bool lanes_changed_ = false;

@@ -19,6 +19,10 @@ constexpr size_t kFlightsBeforeRelaying = 4;
 
 }  // namespace
 
+std::uint64_t Transport::unix_ns() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1ns;
+}
+
 bool Transport::dials(const config::Member& other) const {
   return other.role != Role::site && (profile_.self.role == Role::site || self_ < other.id);
 }
@@ -57,7 +61,13 @@ void Transport::repeat_flight(Attempt& attempt) {
   const NodeId peer = attempt.handshake.terms().peer;
   const ByteView packet = attempt.handshake.packet();
   if (packet.empty()) return;
-  lane_.transmit(peer, {listening_endpoint(peer), kDirect}, packet);
+  const Route direct{listening_endpoint(peer), kDirect};
+  ByteView rest = packet;
+  if (auto header = wire::take<wire::HandshakeHeader>(rest); header && header->flight == 1) {
+    header->flight = wire::kDateFlight;
+    lane_.transmit(peer, direct, Flight{*header, wire::view(wire::U64(unix_ns()))}.sign(profile_.knock_key));
+  }
+  lane_.transmit(peer, direct, packet);
   if (++attempt.sent_count <= kFlightsBeforeRelaying) return;
   if (const auto relays = relays_towards(peer); !relays.empty())
     lane_.transmit(peer, {.via = relays.front()}, packet);
@@ -89,21 +99,40 @@ Transport::Attempt* Transport::accept(const Flight& hello, Instant now) {
               .first->second;
 }
 
-// A site behind a NAT does not speak from its own address, so any address may be the first to bring a hello.
+void Transport::note_hello_source(SessionId session, const IpAddress& source) {
+  if (hello_sources_.try_emplace(session, source).second) hellos_.emplace_back(session, unix_ns());
+  for (; hellos_.size() > kRememberedHellos; hellos_.pop_front()) {
+    hello_sources_.erase(hellos_.front().first);
+    remembers_since_ns_ = hellos_.front().second;
+  }
+}
+
+// A node behind a NAT does not speak from its own address, so any address may be the first to bring a hello.
+// Only of one that is newer than this node's memory is it known who was the first.
+bool Transport::receive_date(const Flight& date, const Route& route) {
+  ByteView content = date.tls;
+  const auto sent_ns = wire::take<wire::U64>(content);
+  if (!sent_ns || route.via != kDirect) return false;
+  remembers_since_ns_ = std::min(remembers_since_ns_, unix_ns());  // the clock may have been set back
+  if (*sent_ns >= remembers_since_ns_) note_hello_source({date.header.session}, route.endpoint.address);
+  return true;
+}
+
 bool Transport::is_replayed(const Flight& hello, const Route& route) {
   const config::Member* member = profile_.mesh.find_member(principal_of({hello.header.from}));
   if (member == nullptr) return false;
+  const SessionId session{hello.header.session};
   const IpAddress source = route.via == kDirect ? route.endpoint.address : member->address;
-  const auto [first, is_new] = hello_sources_.try_emplace({hello.header.session}, source);
-  const bool is_replay = source != first->second && source != member->address;
-  if (is_new) hellos_.push_back({hello.header.session});
-  for (; hellos_.size() > kRememberedHellos; hellos_.pop_front()) hello_sources_.erase(hellos_.front());
-  return is_replay;
+  if (source == member->address || (hello.header.dialect.capabilities & kDatesHellos) == 0)
+    note_hello_source(session, source);
+  const auto first = hello_sources_.find(session);
+  return source != member->address && (first == hello_sources_.end() || first->second != source);
 }
 
 bool Transport::receive_flight(const Route& route, ByteView packet, Instant now) {
   const auto flight = Flight::verify(packet, profile_.knock_key);
   if (!flight || flight->header.to != self_.value) return false;
+  if (flight->header.flight == wire::kDateFlight) return receive_date(*flight, route);
   if (flight->header.flight == 1 && is_replayed(*flight, route)) return false;
   if (!dialect_.overlaps(flight->header.dialect)) {
     decline(route, flight->header, now);

@@ -71,6 +71,9 @@ struct HandshakeHeader {
   Dialect dialect;
 };
 
+/// Goes ahead of each hello. In place of TLS it holds the time of sending, as a U64 of Unix nanoseconds.
+constexpr std::uint8_t kDateFlight = 255;
+
 /// From a lane to the main lane of its own node.
 struct Report {
   U64 rejected_packets;  ///< Since the last report, as is the next.

@@ -199,7 +199,9 @@ TEST_F(TransportTest, APeerThatCannotHearUsIsNotReachable) {
 TEST_F(TransportTest, AStrangerWhoReplaysAHelloGetsNoAnswer) {
   Bytes hello;
   network.tap = [&](const auto& packet) {
-    if (packet.from == "site-0" && packet.to == "gateway-0" && hello.empty()) hello = packet.bytes;
+    if (packet.from == "site-0" && packet.to == "gateway-0" && hello.empty() &&
+        packet.bytes[offsetof(wire::HandshakeHeader, flight)] == 1)
+      hello = packet.bytes;
   };
   ASSERT_TRUE(connects_within(1s));
   auto profile = identity::Profile::load(network.files.directories("gateway-0").config);
@@ -223,6 +225,32 @@ TEST_F(TransportTest, AStrangerWhoReplaysAHelloGetsNoAnswer) {
   const_cast<config::Member*>(profile.mesh.find_member(kGateway))->address = IpAddress::from_v4(0xc0000201);
   Transport(profile, {}, shell).main_lane().receive(stranger, hello, network.now);
   EXPECT_EQ(answered, std::vector{site});
+}
+
+TEST_F(TransportTest, AfterARestartARecordedHelloGetsNoAnswerAndASiteBehindANatDoes) {
+  const auto start = [&](const std::string& name, const auto& transmit) {
+    return Transport(identity::Profile::load(network.files.directories(name).config), {},
+                     {.transmit = transmit, .request_poll = [] {}});
+  };
+  std::vector<Bytes> recorded;
+  Transport site = start(
+      "site-0", [&](const Endpoint&, ByteView sent) { recorded.emplace_back(sent.begin(), sent.end()); });
+  site.poll(network.now);
+  std::vector<Endpoint> answered;
+  Transport gateway = start("gateway-0", [&](const Endpoint& to, ByteView) { answered.push_back(to); });
+  const auto send_from = [&](const Endpoint& source) {
+    for (const Bytes& packet : recorded) gateway.main_lane().receive(source, packet, network.now);
+  };
+  const Endpoint stranger = Endpoint::parse("192.0.2.66:4000").value();
+  const Endpoint nat = Endpoint::parse("192.0.2.77:4000").value();
+  send_from(stranger);
+  EXPECT_THAT(answered, IsEmpty());
+
+  recorded.clear();
+  site.poll(network.now + kPingInterval);
+  send_from(nat);
+  send_from(stranger);
+  EXPECT_THAT(answered, ElementsAre(nat));
 }
 
 TEST_F(TransportTest, EitherEndMayRestart) {
