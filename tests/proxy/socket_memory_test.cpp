@@ -5,7 +5,6 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <deque>
-#include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -138,13 +137,9 @@ TEST_F(UnreadAnswers, WhatArrivesAtAnIdleSocketCountsAgainstItsSource) {
   memory.measure();
   for (Tcp::socket& client : clients) client.send(boost::asio::buffer(std::string(30'000, 'x')));
   memory.measure();
-  size_t woken = 0;
-  for (; woken < sockets.size() && !memory.has_too_much(hog); ++woken) {
-    memory.watch(sockets[woken], SocketMemory::Peer::client, hog);
-    memory.measure();
-  }
-  test::OpenBug bug("an idle socket is not measured once it is empty");
-  bug.expect_at_most("sockets that must wake first", woken, 0, 67);  // which hold half of the budget
+  EXPECT_TRUE(memory.has_too_much(hog));
+  for (int sweep = 0; sweep < 50; ++sweep) memory.measure();
+  EXPECT_FALSE(memory.has_too_much(hog));
 }
 
 }  // namespace

@@ -5,6 +5,9 @@ namespace {
 
 /// A source that holds less at a shard is left out of the gauges, so that few sources share one.
 constexpr size_t kNotable = 256 << 10;
+constexpr size_t kIdleLookedAt = 128;
+/// So many measurements leave a lost segment ample time to be sent again.
+constexpr int kPatienceWithIdle = 40;
 // Two sums that are kept beside those of a source's routes.
 constexpr std::uint64_t kAllRoutes = ~std::uint64_t{0};
 constexpr std::uint64_t kHeaviestRoute = kAllRoutes - 1;  // at each shard
@@ -30,6 +33,11 @@ bool SocketMemory::admit(Stream& stream, const IpAddress& source, std::uint64_t 
 
 void SocketMemory::rest(Stream& stream) {
   if (const auto found = sockets_.find(&stream); found != sockets_.end()) found->second.is_resting = true;
+}
+
+void SocketMemory::forget(Stream& stream) {
+  sockets_.erase(&stream);
+  idle_.erase(&stream);
 }
 
 bool SocketMemory::has_too_much(const IpAddress& source) const {
@@ -64,20 +72,37 @@ SocketMemory::Gauges SocketMemory::tally() const {
   return gauges;
 }
 
+// Segments behind a gap take memory, and raise no event.
+void SocketMemory::look_at_idle_sockets() {
+  auto next = idle_.upper_bound(last_looked_at_);
+  for (size_t left = std::min(idle_.size(), kIdleLookedAt); left > 0; --left, ++next) {
+    if (next == idle_.end()) next = idle_.begin();
+    const auto& [stream, idle] = *next;
+    last_looked_at_ = stream;
+    if (!sockets_.contains(stream) && stream->held_bytes() > 0)
+      sockets_[stream] = {
+          .source = idle.source, .route = idle.route, .is_resting = true, .idle_measurements = 1};
+  }
+}
+
 void SocketMemory::measure() {
-  absl::erase_if(sockets_, [](auto& entry) {
-    entry.second.bytes = entry.first->held_bytes();
-    return entry.second.bytes == 0 && entry.second.is_resting;
+  look_at_idle_sockets();
+  absl::erase_if(sockets_, [this](auto& entry) {
+    auto& [stream, socket] = entry;
+    socket.bytes = stream->held_bytes();
+    const bool is_idle = socket.bytes == 0 && socket.is_resting;
+    if (is_idle && socket.peer == Peer::client) idle_[stream] = {socket.source, socket.route};
+    return is_idle;
   });
   Gauges changes = tally();
   for (const auto& [gauge, bytes] : std::exchange(told_, changes)) changes[gauge] -= bytes;
   for (const auto& [gauge, bytes] : changes) usage_.add(gauge, bytes);
   // An application's socket grows only while its client reads quickly.
   for (auto& [stream, socket] : sockets_) {
-    if (socket.peer != Peer::client || !has_too_much(socket.source) ||
-        std::exchange(socket.is_narrowed, true))
-      continue;
-    stream->narrow();
+    if (socket.peer != Peer::client || !has_too_much(socket.source)) continue;
+    if (!std::exchange(socket.is_narrowed, true)) stream->narrow();
+    if (socket.idle_measurements > 0) ++socket.idle_measurements;
+    if (socket.idle_measurements == kPatienceWithIdle) stream->abort();
   }
 }
 

@@ -3,6 +3,7 @@
 // for the whole host. So each shard measures its own, and judges by what all have measured.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <optional>
@@ -29,12 +30,13 @@ class SocketMemory {
   /// that has too much is refused the route that holds most, and its others too once they hold `least_share`
   /// together.
   bool admit(Stream& stream, const IpAddress& source, std::uint64_t route);
-  /// It is watched only until it is empty, so that idle connections cost no time.
+  /// Once it is empty it is looked at only now and then, so that idle connections cost little time.
   void rest(Stream& stream);
   /// Call it before the stream is destroyed.
-  void forget(Stream& stream) { sockets_.erase(&stream); }
+  void forget(Stream& stream);
 
   /// Asks each transport. The client sockets of a source that has too much keep small buffers from then on.
+  /// Its idle ones are reset if they go on holding bytes.
   void measure();
   /// As last measured.
   [[nodiscard]] bool has_too_much(const IpAddress& source) const;
@@ -47,10 +49,16 @@ class SocketMemory {
     size_t bytes = 0;  // as last measured
     bool is_resting = false;
     bool is_narrowed = false;
+    std::uint8_t idle_measurements = 0;  // since it was found to hold bytes while idle
+  };
+  struct IdleSocket {
+    IpAddress source;
+    std::uint64_t route = 0;
   };
 
   using Gauges = absl::flat_hash_map<Usage::Gauge, std::int64_t>;
 
+  void look_at_idle_sockets();
   /// This shard's part of each gauge, from the last measurements.
   [[nodiscard]] Gauges tally() const;
 
@@ -58,6 +66,8 @@ class SocketMemory {
   size_t budget_;
   size_t least_share_;
   absl::flat_hash_map<Stream*, Socket> sockets_;
+  absl::btree_map<Stream*, IdleSocket> idle_;  // of clients; they may be in use again
+  Stream* last_looked_at_ = nullptr;
   Gauges told_;
 };
 
