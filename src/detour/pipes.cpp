@@ -47,6 +47,18 @@ size_t Pipe::read(std::span<char> into) {
   return count;
 }
 
+void Pipe::say_confirmed(bool is_confirmed) {
+  if (!is_closed_) next_frame().set_confirmed(is_confirmed);
+}
+
+void Pipe::add_trailer(std::string name, std::string value) {
+  if (is_closed_) return;
+  wire::Trailer& trailer = *next_frame().add_trailers();
+  pipes_.outboxes_[link_].bytes += name.size() + value.size();
+  trailer.set_name(std::move(name));
+  trailer.set_value(std::move(value));
+}
+
 void Pipe::finish() {
   if (!is_closed_) next_frame().set_finished(true);
 }
@@ -69,6 +81,8 @@ void Pipe::receive(wire::Frame& frame) {
   input_ = input_.empty() ? std::move(*frame.mutable_data()) : std::move(input_) + frame.data();
   consumed_there_ = std::max(consumed_there_, frame.consumed());
   is_finished_ |= frame.finished();
+  if (frame.has_confirmed()) confirmed_ = frame.confirmed();
+  trailers_.insert(trailers_.end(), frame.trailers().begin(), frame.trailers().end());
   if (!frame.closed()) return;
   is_closed_ = true;
   refusal_ = frame.refusal();

@@ -7,7 +7,9 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "detour/detour.pb.h"
@@ -37,6 +39,11 @@ class Pipe {
   /// Both return how many bytes they moved.
   size_t read(std::span<char> into);
   size_t write(std::string_view bytes);
+  /// wire::Frame describes these four.
+  void say_confirmed(bool is_confirmed);
+  [[nodiscard]] std::optional<bool> confirmed() const { return confirmed_; }
+  void add_trailer(std::string name, std::string value);
+  std::vector<wire::Trailer> take_trailers() { return std::exchange(trailers_, {}); }
   /// All has been written.
   void finish();
   /// What was written is still delivered. A host names its refusal, if it has made one.
@@ -72,7 +79,9 @@ class Pipe {
   bool was_heard_ = false;
   bool is_finished_ = false;
   bool is_closed_ = false;
+  std::optional<bool> confirmed_;
   std::string refusal_;
+  std::vector<wire::Trailer> trailers_;
 };
 
 /// It must outlive its pipes.

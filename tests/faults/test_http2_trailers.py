@@ -1,18 +1,19 @@
 """Trailers pass between HTTP/2 peers, and are the same in both versions of HTTP."""
 import pytest
 
-from rig.http2 import node, node_mesh, ran
+from rig.http2 import mesh_by, node, node_mesh, ran
 from rig.network import SERVICE
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
 SERVER = """
 require('http2').createServer((request, answer) => request.resume().on('end', () => {
   require('fs').appendFileSync('ran', request.headers['idempotency-key'] + '\\n');
-  if (request.url == '/length') answer.setHeader('content-length', 4);
+  if (['/length', '/slow'].includes(request.url)) answer.setHeader('content-length', 4);
   answer.setHeader('x-got', request.trailers['x-checksum'] ?? 'none');
   answer.addTrailers({'x-result': 'declined'});
-  answer.end('done');
+  if (request.url != '/slow') return answer.end('done');
+  answer.write('do');
+  setTimeout(() => answer.end('ne'), 1500);
 })).listen(process.argv[2]);
 """
 
@@ -34,12 +35,12 @@ stream.on('wantTrailers', () => stream.sendTrailers({'x-checksum': 'abc'})).on('
 """
 
 
-@pytest.mark.open_bug("a message with a length has no room for trailers inside the gateway")
-def test_messages_with_a_length_keep_their_trailers():
-    node_mesh(SERVER)
+@pytest.mark.parametrize("way", ["at_home", "by_detour"])
+def test_messages_with_a_length_keep_their_trailers(way):
+    mesh_by(way, SERVER)
+    assert node(CLIENT, "/slow", 10) == "abc declined"
     download, upload = node(CLIENT, "/length", 10), node(CLIENT, "/pay", 2_000_000, "states")
-    with excused_if((download, upload) == ("abc none", "none declined")):
-        assert download == upload == "abc declined"
+    assert download == upload == "abc declined"
 
 
 def test_a_payment_with_a_trailer_is_replayed_over_the_other_version():

@@ -21,7 +21,6 @@ def settled_retry(mesh):
     return until(retry, 60, 0.3)
 
 
-@pytest.mark.open_bug("a response is given up after 100 interim ones")
 def test_a_payment_keeps_its_response_after_many_interim_ones():
     def work(request):
         request.read_body()
@@ -34,8 +33,7 @@ def test_a_payment_keeps_its_response_after_many_interim_ones():
     sock = mesh.client().connect(30)
     sock.sendall(request_bytes(key="pay", headers={"Connection": "close"}))
     last = sock.makefile("rb").read().rpartition(b"HTTP/1.1 ")[2]
-    with excused_if(last.startswith(b"502") and b"outcome_unknown" in last):
-        assert last[:3] == b"200"
+    assert last[:3] == b"200"
     assert settled_retry(mesh) and mesh.runs("pay") == 1
 
 

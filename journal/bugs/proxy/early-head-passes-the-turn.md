@@ -4,6 +4,7 @@
 
 **Cause.** `Exchange::on_head` passes the turn, even if a short body still waits for the server's window.
 
-**Fix.** It is not fixed yet.
+**Fix.** Only `Call` passes the turn. Behind an early success it waits until all of the request is confirmed, or the server takes no more.
+A detour's host cannot send a 100 behind a final head, so it says this in a field of the pipe's frames. Without that field, as from 0.4.0, the home goes by the heads.
 
-**Test.** `test_a_request_whose_server_sends_its_head_first_is_not_overtaken` in `tests/faults/test_http2_overtaking.py` is expected to fail.
+**Test.** `test_a_request_whose_server_sends_its_head_first_is_not_overtaken`.

@@ -4,6 +4,7 @@
 
 **Cause.** The relay bounds the number of interim responses, and gives up the final one too.
 
-**Fix.** It is not fixed yet.
+**Fix.** Beyond the first 100, one a second is passed on and the others are dropped. The relay gives up only after `idle_timeout_s` or 100,000 of them.
+The limit of 32 KiB on a response's headers stays, and the manual now states it.
 
-**Test.** `test_a_payment_keeps_its_response_after_many_interim_ones` in `tests/faults/test_needlessly_lost_outcomes.py` is expected to fail.
+**Test.** `test_a_payment_keeps_its_response_after_many_interim_ones`.

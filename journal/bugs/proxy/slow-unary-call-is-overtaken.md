@@ -4,6 +4,8 @@
 
 **Cause.** An unkeyed call that has not ended within 20 ms is taken for a stream, and passes its turn with its head.
 
-**Fix.** It is not fixed yet.
+**Fix.** A call whose first message has begun is never taken for a stream until that message is whole, or over 256 KiB. One with no message yet gets two more of its client's round trips, since the first TLS record may need them.
 
-**Test.** `test_a_unary_call_that_takes_a_round_trip_to_arrive_is_not_overtaken` in `tests/faults/test_http2_overtaking.py` is expected to fail. Its client pauses within the message, in place of a distant line.
+**Cost.** A stream whose server speaks first starts two round trips later, and at most 0.5 s.
+
+**Test.** `test_a_unary_call_that_takes_a_round_trip_to_arrive_is_not_overtaken`. Its client pauses within the message, in place of a distant line.

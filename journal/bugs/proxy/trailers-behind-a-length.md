@@ -4,6 +4,9 @@
 
 **Cause.** The gateway carries each message as HTTP/1.1, where a length leaves no room for trailers.
 
-**Fix.** It is not fixed yet.
+**Fix.** Such trailers go beside the bytes, through `Transport::set_trailers` and `take_trailers`, also on a detour. An upload that announces trailers goes to an HTTP/1.1 server in chunks.
+Chunks for every message were passed over, since masking and ranges need the stated length.
 
-**Test.** `test_messages_with_a_length_keep_their_trailers` in `tests/faults/test_http2_trailers.py` is expected to fail.
+**Left.** An HTTP/1.1 peer misses unannounced trailers of a long message, because the length has left before they come.
+
+**Test.** `test_messages_with_a_length_keep_their_trailers`.

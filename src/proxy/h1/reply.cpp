@@ -72,6 +72,7 @@ void H1Reply::offer_part(std::string_view& part) {
 
 Task<Next> H1Reply::send_part(std::string_view part, bool is_last, Duration patience,
                               const std::vector<Field>& trailers) {
+  if (is_last && framing_.kind == Framing::Kind::length) client_.set_trailers(trailers);
   write_body(unsent_, part, framing_, is_last, trailers);
   const Next broken = co_await flush(patience);
   if (!broken && is_last && framing_.kind == Framing::Kind::until_close) client_.reset_on_close(false);

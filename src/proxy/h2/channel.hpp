@@ -48,7 +48,7 @@ class H2Channel final : public Transport {
   /// A length takes the place of any Content-Length.
   void send_head(const Head& head, std::optional<std::uint64_t> length, bool has_body);
   Io write(std::string_view bytes, size_t& count) override;
-  void set_trailers(std::vector<Field> trailers) { trailers_ = std::move(trailers); }
+  void set_trailers(const std::vector<Field>& trailers) override { trailers_ = trailers; }
   void shutdown() override;
   /// Whether the response is whole, though some may be unsent.
   [[nodiscard]] bool is_shut() const { return is_shut_; }

@@ -278,7 +278,7 @@ void H2Connection::on_frame(const nghttp2_frame& frame) {
   if (stream == nullptr) return;
   const bool ends = (frame.hd.flags & NGHTTP2_FLAG_END_STREAM) != 0;
   if (!stream->request().has_head()) stream->request().end_head(!ends);
-  if (ends) stream->channel().on_end_received();
+  if (ends) stream->on_end_received();
 }
 
 void H2Connection::on_frame_sent(const nghttp2_frame& frame) {

@@ -30,7 +30,7 @@ Task<> StreamOrder::Place::await(History& history, std::string_view key, std::fu
   if (!key.empty()) claim_ = std::move(claim);
   order_.claim_ahead();
   const Instant began = Clock::now();
-  while (&order_.places_.front() != this && !shared_refusal_ && !order_.past.is_broken && !is_abandoned_) {
+  while (!order_.has_turn(*this) && !shared_refusal_ && !order_.past.is_broken && !is_abandoned_) {
     co_await fiber_.wait(began + kPatience);  // and after that until each sweep
     const Instant now = Clock::now();
     history.backlog = {.waited = now - began, .lacked_room = order_.short_at_ >= began};
@@ -50,19 +50,24 @@ Task<> StreamOrder::Place::await(History& history, std::string_view key, std::fu
   history.peak_streams = past.peak_streams;
 }
 
-void StreamOrder::Place::pass() {
-  if (!is_linked()) return;
+void StreamOrder::Place::pass(Placed placed) {
+  if (placed == Placed::more) return on_progress();
+  if (is_arriving_ && placed == Placed::all) leave();
+  if (is_arriving_ || !is_linked()) return;
   order_.past.was_refused = order_.past.found_no_room = false;
   order_.claims_ahead_ = std::min(order_.claims_ahead_ + 1, kMostClaimsAhead);
   leave();
+  is_arriving_ = placed == Placed::head;
+  if (is_arriving_) order_.arriving_.push_back(*this);
 }
 
 void StreamOrder::Place::on_refused(Refusal refusal, bool is_shared) {
   if (!is_linked()) return;
+  if (is_arriving_ && first_follower_ == kNone) return leave();
   ++order_.past.refusals;
   order_.past.was_refused = true;
   order_.claims_ahead_ = kFirstClaimsAhead;
-  if (!shared_refusal_) {
+  if (!shared_refusal_ && !is_arriving_) {
     order_.past.found_no_room = is_for_room(refusal);
     for (auto behind = order_.places_.iterator_to(*this); is_shared && ++behind != order_.places_.end();) {
       behind->shared_refusal_ = refusal;
@@ -73,13 +78,14 @@ void StreamOrder::Place::on_refused(Refusal refusal, bool is_shared) {
 }
 
 void StreamOrder::Place::on_progress() {
-  if (is_linked() && &order_.places_.front() == this) order_.moved_ = Clock::now();
+  if (is_linked() && order_.leads(*this)) order_.moved_ = Clock::now();
 }
 
 void StreamOrder::Place::leave(bool may_yet_arrive) {
   if (!is_linked()) return;
-  const bool was_first = &order_.places_.front() == this;
-  order_.places_.erase(order_.places_.iterator_to(*this));
+  const bool was_first = order_.leads(*this);
+  auto& list = is_arriving_ ? order_.arriving_ : order_.places_;
+  list.erase(list.iterator_to(*this));
   order_.past.is_broken |= may_yet_arrive;
   if (order_.places_.empty()) return;
   if (may_yet_arrive) {
@@ -89,6 +95,15 @@ void StreamOrder::Place::leave(bool may_yet_arrive) {
     order_.wake_first();
     order_.claim_ahead();
   }
+}
+
+bool StreamOrder::has_turn(const Place& place) const {
+  return leads(place) && std::ranges::none_of(arriving_, [&](const Place& other) { return leads(other); });
+}
+
+bool StreamOrder::leads(const Place& place) const {
+  return !places_.empty() &&
+         (place.is_arriving_ ? place.first_follower_ <= places_.front().number_ : &place == &places_.front());
 }
 
 void StreamOrder::wake_first() {

@@ -32,6 +32,11 @@ void H2Stream::reset(std::uint32_t error) {
   place_.abandon();
 }
 
+void H2Stream::on_end_received() {
+  channel_->on_end_received();
+  place_.on_end();
+}
+
 void H2Stream::on_close() {
   channel_->on_close();
   place_.abandon();

@@ -17,6 +17,7 @@ class H2Stream {
   H2Channel& channel() { return *channel_; }
   H2Request& request() { return request_; }
   void reset(std::uint32_t error);
+  void on_end_received();
   void on_close();
 
   /// One that has been reset already ends at once.

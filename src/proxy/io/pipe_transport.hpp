@@ -21,6 +21,14 @@ class PipeTransport final : public Transport {
     count = pipe_->write(bytes);
     return outcome(count);
   }
+  void set_trailers(const std::vector<Field>& trailers) override {
+    for (const Field& field : trailers) pipe_->add_trailer(field.name, field.value);
+  }
+  std::vector<Field> take_trailers() override {
+    std::vector<Field> fields;
+    for (const auto& trailer : pipe_->take_trailers()) fields.push_back({trailer.name(), trailer.value()});
+    return fields;
+  }
   void shutdown() override { pipe_->finish(); }
   /// A pipe that closes unfinished has always been cut.
   void reset_on_close(bool) override {}
@@ -29,6 +37,7 @@ class PipeTransport final : public Transport {
   [[nodiscard]] bool was_reset() const override { return pipe_->is_closed(); }
   [[nodiscard]] bool is_closing() const override { return false; }
   [[nodiscard]] size_t unacknowledged_bytes() const override { return 0; }
+  [[nodiscard]] std::optional<bool> confirmed_request() const override { return pipe_->confirmed(); }
   [[nodiscard]] Duration round_trip() const override { return {}; }
   [[nodiscard]] detour::Pipe* pipe() const override { return pipe_.get(); }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 
+#include "proxy/http/message.hpp"
 #include "proxy/io/poller.hpp"
 #include "proxy/io/task.hpp"
 
@@ -98,6 +99,12 @@ class Transport : protected Poller::Listener {
   /// Asks such a peer to confirm the head of the request that is written next, ahead of its body.
   virtual void ask_to_confirm_head() {}
   [[nodiscard]] virtual bool confirmed_head() const { return false; }
+  /// Whether the peer has said that the application has read all of it. Nothing from one that never says so.
+  [[nodiscard]] virtual std::optional<bool> confirmed_request() const { return std::nullopt; }
+  /// HTTP/1.1 has no room for trailers behind a stated length, so they go beside its bytes where they can.
+  /// Set them before the body's last byte is written, and take them once it has been read.
+  virtual void set_trailers(const std::vector<Field>& /*trailers*/) {}
+  virtual std::vector<Field> take_trailers() { return {}; }
   /// Ends any open request to such a peer. False if only closing the connection can do that.
   virtual bool withdraw_request() { return false; }
 

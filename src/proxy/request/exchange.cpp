@@ -181,8 +181,8 @@ Task<> Exchange::await_turn() {
   });
 }
 
-void Exchange::pass_turn() {
-  if (history_.turn != nullptr && !is_in_doubt_) history_.turn->pass();
+void Exchange::pass_turn(Placed placed) {
+  if (history_.turn != nullptr && !is_in_doubt_) history_.turn->pass(placed);
 }
 
 // While nodes differ in their description, a guest's home may give its Host to another service.
@@ -359,9 +359,12 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   bool host_was_heard = true;
   {
     Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
-    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), [this] {
-      if (history_.turn != nullptr && Clock::now() - asked_ >= kSlowDetour) history_.turn->on_shortage();
-      pass_turn();
+    bool has_room = false;
+    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), [&](Placed placed) {
+      if (history_.turn != nullptr && placed != Placed::more && !std::exchange(has_room, true) &&
+          Clock::now() - asked_ >= kSlowDetour)
+        history_.turn->on_shortage();
+      pass_turn(placed);
     });
     host_was_heard = detour.host_was_heard();
     note_result(detour.outcome(), trouble);
@@ -387,7 +390,6 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
 }
 
 bool Exchange::on_head(const Head& head, bool ends_at_once) {
-  pass_turn();
   outcome_ = "answered";
   status_ = head.status;
   if (keyed_ && service_->keys.declines(head)) {

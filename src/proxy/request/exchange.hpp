@@ -50,7 +50,7 @@ class Exchange final : Relay::Policy {
   Task<std::optional<Trouble>> read_request();
   std::optional<Trouble> check_host();
   Task<> await_turn();
-  void pass_turn();
+  void pass_turn(Placed placed = Placed::all);
   Task<std::optional<Trouble>> await_acknowledgement();
   Query describe(Duration waited, bool found_no_application);
   /// For a bad key, or the last hop.
@@ -70,7 +70,7 @@ class Exchange final : Relay::Policy {
   void on_silence(const std::optional<Endpoint>& own_end) override { ticket_->report_silence(own_end); }
   void on_delivered(Instant arrived) override { ticket_->report_delivered(arrived); }
   void on_continue() override { ticket_->report_continued(); }
-  void on_placed() override { pass_turn(); }
+  void on_placed(Placed placed) override { pass_turn(placed); }
   bool on_head(const Head& head, bool ends_at_once) override;
   [[nodiscard]] bool withholds(const Head& head) const override;
   void on_answer(const Answer* copy) override;

@@ -43,14 +43,22 @@ inline bool follows_at_once(const Stream& client, Instant answered) {
   return gap < kLongestRoundTrip && (gap < kNoPause || gap < client.round_trip() + kNoPause);
 }
 
+/// What an application is known to have of a request.
+enum class Placed : std::uint8_t {
+  more,  ///< Than it had before.
+  head,  ///< Of a long one.
+  all,   ///< Or all that it wants.
+};
+
 /// A request's place among others that run side by side, and must reach the application in order.
 class Turn {
  public:
   /// Until the requests before it are confirmed, it is abandoned, or `history` says to refuse it. Meanwhile
   /// `claim` may be called, to have `key` claimed early. That is empty if there is none to claim.
   virtual Task<> await(History& history, std::string_view key, std::function<void()> claim) = 0;
-  /// No later request can overtake it any more. Only the first call of this or the next counts.
-  virtual void pass() = 0;
+  /// The head lets those requests go that the client began before it had ended this one. The others wait for
+  /// all of it. No call counts after that, or after on_refused().
+  virtual void pass(Placed placed) = 0;
   /// It found room short, so those that wait behind it are excess unless their turns come soon.
   virtual void on_shortage() = 0;
   /// With `is_shared`, those that wait behind it would wait in vain too.

@@ -1,12 +1,22 @@
 #include "proxy/request/incoming_request.hpp"
 
+#include "proxy/hiding/base64_frames.hpp"
 #include "proxy/http/forwarding.hpp"
 #include "proxy/http/route.hpp"
 
 namespace seawall::proxy {
+namespace {
 
 /// For the end of a call with one message, which may come in a packet of its own.
 constexpr Duration kWaitForEnd = 20ms;
+constexpr Duration kLongestWaitForMessage = 500ms;
+
+bool has_whole_message(std::string_view body) {
+  return body.size() >= kMessageHeaderBytes &&
+         body.size() - kMessageHeaderBytes >= message_length(body.substr(0, kMessageHeaderBytes));
+}
+
+}  // namespace
 
 std::optional<Trouble> IncomingRequest::take_input() {
   const size_t hashed = tail().size();
@@ -15,6 +25,7 @@ std::optional<Trouble> IncomingRequest::take_input() {
   pace_.earn(tail().size() - hashed);
   pace_.charge(Clock::now() - began);
   if (is_long()) tail_hasher_->add(std::string_view(tail()).substr(hashed));
+  if (is_whole() && trailers().empty()) trailers() = stream().take_trailers();
   if (is_whole()) std::erase_if(trailers(), describes_client);
   if (is_whole() && !trailers().empty()) trailers_digest_ = TrailersDigest::of(trailers());
   return trouble;
@@ -44,12 +55,17 @@ Task<std::optional<Trouble>> IncomingRequest::read_start_of_body(bool may_be_str
   if (!context_.sockets.admit(stream(), source_of(address_), route_))
     co_return Trouble{Refusal::gateway_busy};
   if (!is_whole() && !co_await invite_body()) co_return Trouble{std::nullopt, Ending::broken};
-  const Instant give_up = may_be_stream && !is_whole() ? Clock::now() + kWaitForEnd : Fiber::kNever;
-  const Alarm alarm(context_.alarms, fiber_, give_up);
+  Instant give_up = Fiber::kNever;
+  // The client's TCP may need round trips for the first record of a message.
+  if (may_be_stream && !is_whole())
+    give_up = Clock::now() + kWaitForEnd + std::min(2 * stream().round_trip(), kLongestWaitForMessage);
   while (!is_whole() && tail().size() <= kHeldBodyBytes) {
     if (!held_.grow_to(tail().size())) co_return Trouble{Refusal::gateway_busy};
+    if (may_be_stream && !tail().empty())
+      give_up = has_whole_message(tail()) ? std::min(give_up, Clock::now() + kWaitForEnd) : Fiber::kNever;
+    const Alarm alarm(context_.alarms, fiber_, give_up);
     const std::optional<Trouble> trouble = co_await read_more(give_up);
-    if (trouble && may_be_stream && trouble->ending == Ending::stalled) break;
+    if (trouble && give_up != Fiber::kNever && trouble->ending == Ending::stalled) break;
     if (trouble) co_return trouble;
   }
   is_stream_ = may_be_stream && !is_whole();

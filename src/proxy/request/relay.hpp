@@ -25,8 +25,8 @@ class Relay {
     virtual void on_delivered(Instant arrived) = 0;
     /// It has sent an interim answer, with all of the request at hand.
     virtual void on_continue() = 0;
-    /// No later request can overtake it any more. Only with `holds_turn`, and only before on_head().
-    virtual void on_placed() = 0;
+    /// As Call::on_placed. Only with `holds_turn`.
+    virtual void on_placed(Placed placed) = 0;
     /// The application's final head has come. Returns whether the ledger awaits the answer, which is then
     /// copied, and read to its end with or without a client.
     /// With `ends_at_once`, on_answer() follows without a wait. It is called again for a late head, as

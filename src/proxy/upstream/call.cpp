@@ -84,6 +84,10 @@ Call::Call(Context& context, const Service& service, Fiber& fiber, Stream& appli
   // A body that is already whole gets a plain length, which every application understands.
   if (framing_.kind == Framing::Kind::chunked && !request.is_long() && request.trailers().empty())
     framing_ = Framing::of_length(request.start_of_body().size());
+  // Trailers that an HTTP/2 client has announced reach a server of HTTP/1.1 only behind chunks.
+  if (request.is_long() && !service.application_http2 && request.head().version == 20 &&
+      request.head().find("Trailer") != nullptr)
+    framing_ = {Framing::Kind::chunked};
   outgoing_.reserve(kUsualHeadBytes + request.start_of_body().size());
   std::vector<Field>& fields = request.head().fields;
   if (expects_continue) fields.push_back({"Expect", "100-continue"});
@@ -111,6 +115,8 @@ void Call::add_body(std::string_view more, bool is_last) {
 }
 
 void Call::take_tail() {
+  if (request_.is_whole() && framing_.kind == Framing::Kind::length)
+    application_.set_trailers(request_.trailers());
   add_body(request_.tail(), request_.is_whole());
   request_.tail().clear();
   unsent_ = outgoing_;
@@ -135,6 +141,13 @@ std::optional<Head> Call::take_late_head() {
 }
 
 bool Call::upload() {
+  const bool moved = send_more();
+  if (moved && on_placed && (request_.is_long() || has_spoken_)) on_placed(Placed::more);
+  report_placed();
+  return moved;
+}
+
+bool Call::send_more() {
   bool moved = false;
   while (is_uploading_) {
     const size_t before = unsent_.size();
@@ -252,11 +265,15 @@ void Call::parse() {
   if (final_status_ == 0) {
     const int status = answer_.head().status;
     if (status == 100) has_continued_ = true;
+    has_spoken_ |= is_valid_status(status);
     if (!is_valid_status(status) || (status < 200 && status != 101)) return;
     on_final_head();
   }
   reader_.add(std::string_view(answer_.body()).substr(known));
+  if (answer_.done() && answer_.framing().kind == Framing::Kind::length)
+    answer_.trailers() = application_.take_trailers();
   if (answer_.done()) reader_.end(answer_.trailers());
+  report_placed();
   if (on_reusable && may_reuse_ && answer_.done() && answer_.keeps_alive() && application_.input.empty() &&
       is_delivered())
     on_reusable(answered_, idle_timeout_);
@@ -267,18 +284,29 @@ Io Call::try_read() {
   const Io result = application_.try_receive();
   if (result == Io::done && std::exchange(would_be_orphaned_, false)) application_.reset_on_close(true);
   if (result == Io::done) parse();
+  if (result == Io::blocked) report_placed();
   if (result == Io::closed) answer_.feed_end();
   if (answer_.failed()) return Io::failed;
   return result == Io::closed ? Io::done : result;
 }
 
+// A success can come from a handler that has yet to read the body.
+bool Call::is_placed() {
+  if (final_status_ != 0 && (final_status_ / 100 != 2 || (!is_uploading_ && !sent_whole_))) return true;
+  const std::optional<bool> confirmed = application_.confirmed_request();
+  if (application_.pipe() != nullptr) return confirmed.value_or(has_continued_ || final_status_ != 0);
+  return (confirmed.value_or(has_spoken_) || (final_status_ != 0 && answer_.done())) && is_delivered();
+}
+
 void Call::report_placed() {
-  if (on_placed) std::exchange(on_placed, nullptr)();
+  if (!on_placed) return;
+  if (is_placed()) return std::exchange(on_placed, nullptr)(Placed::all);
+  if (request_.is_long() && (has_spoken_ || application_.confirmed_head())) on_placed(Placed::head);
 }
 
 // A 100 can come before the end of a short body has arrived.
 bool Call::awaits_acknowledgement() const {
-  return sent_whole_ && (on_delivered || (on_placed && has_continued_));
+  return sent_whole_ && (on_delivered || (on_placed && has_spoken_));
 }
 
 Task<> Call::watch_delivery(Instant& next_look) {
@@ -286,7 +314,6 @@ Task<> Call::watch_delivery(Instant& next_look) {
   if (co_await fiber_.wait(next_look) && Clock::now() < next_look) co_return;
   next_look = Clock::now() + kAckPeriod;
   if (on_delivered && is_delivered()) std::exchange(on_delivered, nullptr)(Clock::now() - kAckDelay);
-  if (has_continued_ && is_delivered()) report_placed();
 }
 
 Task<std::optional<Trouble>> Call::read_head() {
@@ -303,8 +330,6 @@ Task<std::optional<Trouble>> Call::read_head() {
   while (answer_.state() == Parser::State::in_head) {
     if (upload()) moved = Clock::now();
     const Io result = try_read();
-    // With the final head, the stream may have gone back to its pool.
-    if (on_placed && final_status_ == 0 && application_.confirmed_head()) report_placed();
     if (result == Io::failed) {
       on_application_gave_up();
       co_return Trouble{Refusal::outcome_unknown};
@@ -331,7 +356,6 @@ Task<std::optional<Trouble>> Call::read_head() {
   }
   if (answer_.failed() || !is_valid_status(answer_.head().status))
     co_return Trouble{Refusal::outcome_unknown};
-  if (on_placed && final_status_ == 0 && (request_.is_long() || is_delivered())) report_placed();
   co_return std::nullopt;
 }
 

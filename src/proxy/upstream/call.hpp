@@ -3,6 +3,7 @@
 #pragma once
 
 #include "proxy/http/parser.hpp"
+#include "proxy/request/history.hpp"
 #include "proxy/request/incoming_request.hpp"
 #include "proxy/request/outcome.hpp"
 
@@ -59,9 +60,8 @@ class Call {
   std::function<void()> on_silence;
   /// Called once if the request is delivered well before its answer, with about the time at which it arrived.
   std::function<void(Instant)> on_delivered;
-  /// Called once if, before the final head, the application is known to have so much of the request that no
-  /// later one can overtake it. That is the head of a long request, and all of any other.
-  std::function<void()> on_placed;
+  /// Called as the application gets the request, up to `all`. That can be after the answer's head.
+  std::function<void(Placed)> on_placed;
   /// Called once the end of a long body has been sent.
   std::function<void()> on_uploaded;
   /// Called at the answer's final head, with its time. Returns whether the connection may be kept.
@@ -75,6 +75,7 @@ class Call {
  private:
   void add_body(std::string_view more, bool is_last);
   void take_tail();
+  bool send_more();
   bool has_taken_more();
   /// For how long the other end may do nothing.
   [[nodiscard]] Duration timeout() const;
@@ -83,6 +84,7 @@ class Call {
   [[nodiscard]] bool is_body_safe_to_leave() const;
   [[nodiscard]] bool may_read_on() const;
   [[nodiscard]] bool is_cancelled() const;
+  bool is_placed();
   void report_placed();
   /// Whether an acknowledgement would call on_delivered or on_placed.
   [[nodiscard]] bool awaits_acknowledgement() const;
@@ -119,6 +121,7 @@ class Call {
   bool is_delivered_ = false;
   bool expects_continue_;
   bool has_continued_ = false;
+  bool has_spoken_ = false;         // with a head of any kind
   bool would_be_orphaned_ = false;  // by this process's death, in place of being reset
   bool upload_was_cut_ = false;
   std::optional<Trouble> client_trouble_;

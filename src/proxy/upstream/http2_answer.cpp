@@ -10,7 +10,7 @@
 namespace seawall::proxy {
 namespace {
 
-/// HTTP/1.1 has room for trailers only without a length.
+/// A client of HTTP/1.1 can be given trailers only without a length.
 Framing framing_of(const Head& head, bool ends_stream) {
   if (ends_stream) return Framing::of_length(0);
   const std::string* stated = head.find("Content-Length");
@@ -28,8 +28,8 @@ Framing framing_of(const Head& head, bool ends_stream) {
 bool Http2Answer::add_field(std::string_view name, std::string_view value) {
   if (name == ":status") return absl::SimpleAtoi(std::string(value), &block_.status);
   block_.fields.push_back({std::string(name), std::string(value)});
-  block_bytes_ += name.size() + value.size();
-  return block_bytes_ <= kMaxHeadBytes;
+  block_bytes_ += name.size() + value.size() + sizeof ": \r";
+  return block_bytes_ + sizeof "\r\n0\r\n\r\n" <= kMaxHeadBytes && block_.fields.size() <= kMaxFields;
 }
 
 void Http2Answer::end_block(bool ends_stream, std::string& out) {
@@ -59,6 +59,11 @@ void Http2Answer::end(std::string& out) {
   has_ended_ = true;
   out += std::exchange(held_back_, {});
   write_body(out, {}, *framing_, true, block_.fields);
+}
+
+std::vector<Field> Http2Answer::take_trailers() {
+  std::erase_if(block_.fields, [](const Field& field) { return !may_be_trailer(field.name); });
+  return std::exchange(block_.fields, {});
 }
 
 }  // namespace seawall::proxy

@@ -16,6 +16,8 @@ class Http2Answer {
   void end_block(bool ends_stream, std::string& out);
   void add_data(std::string_view data, std::string& out);
   void end(std::string& out);
+  /// After end(), which cannot write them behind a length.
+  std::vector<Field> take_trailers();
 
   [[nodiscard]] bool has_final_head() const { return framing_.has_value(); }
   [[nodiscard]] bool has_ended() const { return has_ended_; }

@@ -225,6 +225,7 @@ size_t Http2Transport::take(std::string_view bytes) {
   const std::string_view text = stream_.unparsed.empty() ? bytes : stream_.unparsed.append(bytes);
   stream_.unparsed = std::string(text.substr(request.feed(text)));
   if (request.failed() || request.state() == Parser::State::in_head) return 0;
+  if (request.done() && !trailers_.empty()) request.trailers() = std::exchange(trailers_, {});
   if (stream_.id == 0) {
     submit_request();
   } else {
@@ -306,6 +307,11 @@ void Http2Transport::shutdown() {
 
 bool Http2Transport::was_ended_by_peer() const {
   return stream_.was_reset_by_peer || stream_.is_refused || wire_.was_ended_by_peer();
+}
+
+// A server also acknowledges a PING behind a request that it has turned away.
+std::optional<bool> Http2Transport::confirmed_request() const {
+  return stream_.is_confirmed && !stream_.is_cut && !stream_.is_refused;
 }
 
 size_t Http2Transport::unacknowledged_bytes() const {

@@ -41,6 +41,9 @@ class Http2Transport final : public Transport, H2Session::Handler {
   [[nodiscard]] bool refused_request() const override { return stream_.is_refused; }
   void ask_to_confirm_head() override { pings_next_head_ = true; }
   [[nodiscard]] bool confirmed_head() const override { return stream_.is_head_confirmed; }
+  [[nodiscard]] std::optional<bool> confirmed_request() const override;
+  void set_trailers(const std::vector<Field>& trailers) override { trailers_ = trailers; }
+  std::vector<Field> take_trailers() override { return stream_.answer.take_trailers(); }
   bool withdraw_request() override;
 
  private:
@@ -94,7 +97,8 @@ class Http2Transport final : public Transport, H2Session::Handler {
   size_t taken_bytes_ = 0;  // which write() has yet to report as sent
   size_t moved_bytes_ = 0;  // to the socket, since it last reported any
   Http2Stream stream_;
-  Io ending_ = Io::done;  // of the wire
+  std::vector<Field> trailers_;  // for the end of the request that is being written
+  Io ending_ = Io::done;         // of the wire
   bool pings_next_head_ = false;
   bool has_settings_ = false;
   bool is_shut_down_ = false;

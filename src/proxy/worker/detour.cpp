@@ -35,12 +35,13 @@ Detour::Detour(Context& context, const Service& service, Fiber& fiber, const Ver
       host_(context.poller, context.pipes.open(route.host, opening_for(service, route, sender))),
       call_(context, service, fiber, host_, request) {
   host_.attach(&fiber);
-  if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
+  reply_.while_blocked = [this] { return call_.upload(); };
 }
 
 Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withholds,
-                                         std::function<void()> on_read) {
-  if (const auto trouble = co_await read_final_head(on_read)) co_return trouble;
+                                         std::function<void(Placed)> on_placed) {
+  call_.on_placed = std::move(on_placed);
+  if (const auto trouble = co_await read_final_head()) co_return trouble;
   Parser& parser = call_.answer();
   withholds_ = std::move(withholds);
   if (withholds_(parser.head()) || withholds_end()) co_return Trouble{Refusal::outcome_unknown};
@@ -64,7 +65,7 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
   co_return std::nullopt;
 }
 
-Task<std::optional<Trouble>> Detour::read_final_head(const std::function<void()>& on_read) {
+Task<std::optional<Trouble>> Detour::read_final_head() {
   while (true) {
     std::optional<Trouble> trouble = co_await call_.read_head();
     if (trouble && trouble->refusal == Refusal::outcome_unknown) {
@@ -74,7 +75,6 @@ Task<std::optional<Trouble>> Detour::read_final_head(const std::function<void()>
     }
     if (trouble) co_return trouble;
     const Head& head = call_.answer().head();
-    if (head.status >= 200 || head.status <= 101) on_read();
     if (head.status >= 200 || head.status == 101) co_return std::nullopt;
     if (head.status != 100) co_await reply_.send_interim(head);
   }

@@ -17,12 +17,13 @@ class Detour {
   ~Detour() { reply_.while_blocked = nullptr; }
 
   /// As Relay::run(). A refusal says that the request did not run only if the host has said so.
-  Task<std::optional<Trouble>> run(std::function<bool(const Head&)> withholds, std::function<void()> on_read);
+  Task<std::optional<Trouble>> run(std::function<bool(const Head&)> withholds,
+                                   std::function<void(Placed)> on_placed);
   [[nodiscard]] Outcome outcome() const { return call_.outcome(); }
   [[nodiscard]] bool host_was_heard() { return host_.pipe()->was_heard(); }
 
  private:
-  Task<std::optional<Trouble>> read_final_head(const std::function<void()>& on_read);
+  Task<std::optional<Trouble>> read_final_head();
   Task<std::optional<Trouble>> pass_in_parts();
   bool withholds_end();
 

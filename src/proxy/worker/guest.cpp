@@ -12,10 +12,13 @@ class TurnAtHome final : public Turn {
   TurnAtHome(Stream& home, const Reply& reply) : home_(home), reply_(reply) {}
 
   Task<> await(History&, std::string_view, std::function<void()>) override { co_return; }
-  void pass() override {
+  void pass(Placed placed) override {
+    if (placed == Placed::more) return;
+    if (placed == Placed::all) home_.pipe()->say_confirmed(true);
     std::string_view proof = "HTTP/1.1 100 Continue\r\n\r\n";
     // An empty pipe takes all of it.
-    if (!std::exchange(has_passed_, true) && reply_.sent_bytes() == 0) home_.try_send(proof);
+    if (!std::exchange(has_passed_, true) && reply_.sent_bytes() == 0 && reply_.status() == 0)
+      home_.try_send(proof);
   }
   void on_shortage() override {}
   void on_refused(Refusal, bool) override {}
@@ -61,6 +64,7 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
   H1Request request(context, fiber_, home_, sender.address, no_lookahead);
   H1Reply reply(context, request, home_);
   TurnAtHome turn(home_, reply);
+  if (service->offers_http2) home_.pipe()->say_confirmed(false);
   Exchange exchange(context, service, fiber_, request, reply, std::move(sender),
                     {.passage = &opening.passage(), .turn = service->offers_http2 ? &turn : nullptr});
   exchange_ = &exchange;

@@ -6,7 +6,7 @@ import grpc
 
 from http2_clients.payments_grpc import channel_to
 from rig.mesh import Mesh, Service
-from rig.network import SERVICE
+from rig.network import SERVICE, drop
 from rig.shell import inside, require, run, spawn, until
 
 ORIGIN = f"https://{SERVICE}"
@@ -33,6 +33,18 @@ def http2_mesh(*servers, origins=None, lines="", **settings):
 def node_mesh(script, **settings):
     Path("server.js").write_text(script)
     return http2_mesh("node server.js", **settings)
+
+
+def mesh_by(way, script):
+    """`by_detour` leaves clients only a gateway without an application."""
+    if way == "at_home":
+        return node_mesh(script)
+    mesh = node_mesh(script, origins={"a": ["a1"], "b": ["b1"]})
+    drop("s1", f"ip saddr {mesh.address['b1']}")
+    mesh.servers["a"][0].kill()
+    require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 20), "its server stayed healthy")
+    require(until(lambda: all(mesh.ask("/", timeout=1).status == 200 for _ in range(10)), 30), "no request takes a detour")
+    return mesh
 
 
 def node(script, *arguments, seconds=60):

@@ -31,7 +31,7 @@ function serve(request, response) {
     if (!id) return response.end();
     if (request.aborted) return;
     const nonce = crypto.randomBytes(8).toString('hex');
-    log({kind: 'run', t, origin, id, nonce, attempt: headers['x-attempt'], body: digest(Buffer.concat(chunks)),
+    log({kind: 'run', t, whole: now(), origin, id, nonce, attempt: headers['x-attempt'], body: digest(Buffer.concat(chunks)),
          source: headers['x-forwarded-for'], cookie: headers.cookie, habit});
     if (habit == 'goaway') session.close();
     if (habit == 'hang up') return session.destroy();

@@ -61,7 +61,7 @@ function attempt(payment, seat, patience = 8000) {
       log(Object.assign(record, {end: now(), whole: isWhole() && !record.error, answer: digest(body), text: body.length < 90 ? `${body}` : ''}));
       resolve(record);
     }));
-    request.end(payment.body);
+    request.end(payment.body, () => setTimeout(() => record.sent = now(), 1));
   });
 }
 

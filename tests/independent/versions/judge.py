@@ -84,6 +84,9 @@ for streams in by_connection.values():
         slack = 0.002 * ("b" in (first["origin"], second["origin"]))  # nginx tells whole milliseconds
         check("reordering" + " behind an upload" * (payment["length"] > 256 << 10), first["t"] <= second["t"] + slack,
               first, second, attempts[first["attempt"]])
+        if first["origin"] != "b" and attempts[first["attempt"]].get("sent", float("inf")) < attempts[second["attempt"]]["t"]:
+            counts["pairs whose first was wholly sent before the second began"] += 1
+            check("a whole request was overtaken", first["whole"] <= second["whole"], first, second, attempts[first["attempt"]])
 
 links = {}
 fins, resets = ({(each["source"], each["port"]) for each in records[flag]} for flag in ("fin", "rst"))
