@@ -105,6 +105,9 @@ class Stream {
   [[nodiscard]] bool refused_request() const { return transport_->refused_request(); }
   void ask_to_confirm_head() { transport_->ask_to_confirm_head(); }
   [[nodiscard]] bool confirmed_head() const { return transport_->confirmed_head(); }
+  [[nodiscard]] std::optional<bool> confirmed_request() const { return transport_->confirmed_request(); }
+  void set_trailers(const std::vector<Field>& trailers) { transport_->set_trailers(trailers); }
+  std::vector<Field> take_trailers() { return transport_->take_trailers(); }
   bool withdraw_request() { return transport_->withdraw_request(); }
 
   [[nodiscard]] bool uses_tls() const { return tls_ != nullptr; }

@@ -10,7 +10,9 @@
 namespace seawall::proxy {
 namespace {
 
-constexpr int kMaxInterimAnswers = 100;
+/// Beyond so many interim answers, a client gets one a second.
+constexpr int kFreeInterimAnswers = 100;
+constexpr int kMaxInterimAnswers = 100'000;
 constexpr Duration kPatienceWhenShort = 5s;
 
 // An answer is held so that its head can still say what became of it: another length, the mark, or a 502.
@@ -70,7 +72,7 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
     has_given_back_ = true;
     lease_.give_back(answered, idle_timeout);
   };
-  if (request.is_long()) reply_.while_blocked = [this] { return call_.upload(); };
+  if (request.is_long() || holds_turn) reply_.while_blocked = [this] { return call_.upload(); };
 }
 
 Relay::~Relay() {
@@ -87,7 +89,7 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   call_.on_uploaded = [&policy] { policy.on_uploaded(); };
   if (service_.counts_on_ack)
     call_.on_delivered = [&policy](Instant arrived) { policy.on_delivered(arrived); };
-  if (holds_turn_) call_.on_placed = [&policy] { policy.on_placed(); };
+  if (holds_turn_) call_.on_placed = [&policy](Placed placed) { policy.on_placed(placed); };
   if (holds_turn_ && request_.is_long()) lease_.stream().ask_to_confirm_head();
   const bool wants_websocket = asks_for_websocket(request_.head());
   if (const auto trouble = co_await read_final_head()) co_return trouble;
@@ -134,12 +136,19 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
 }
 
 Task<std::optional<Trouble>> Relay::read_final_head() {
+  Instant passed_on;
   for (int interim = 0; interim <= kMaxInterimAnswers; ++interim) {
     if (const auto trouble = co_await call_.read_head()) co_return trouble;
     const int status = call_.answer().head().status;
     if (status >= 200 || status == 101) co_return std::nullopt;
     if (call_.is_delivered()) policy_->on_continue();
+    const Instant now = Clock::now();
+    if (interim >= kFreeInterimAnswers) {
+      if (now - began_ >= std::max(context_.application_timeout, context_.idle_timeout)) break;
+      if (now - passed_on < 1s) continue;
+    }
     if (status == 100) continue;  // the gateway has said that itself
+    passed_on = now;
     const Head head = take_head();
     if (!field_masker_.is_spoiled()) co_await reply_.send_interim(head);
   }
