@@ -5,7 +5,7 @@
 #include "controller/dashboard.hpp"
 #include "controller/heap_trimmer.hpp"
 #include "controller/status_board.hpp"
-#include "flows/witness.hpp"
+#include "flows/controller_end.hpp"
 #include "ledger/controller_end.hpp"
 #include "rollout/controller_end.hpp"
 #include "steering/controller/controller_end.hpp"
@@ -17,7 +17,7 @@ void run(const node::Directories& directories, store::Force force) {
   node::Node node(config::Role::controller, directories);
   const HeapTrimmer heap_trimmer(node.loop());
   store::EtcdStore store(node, force);
-  flows::TickingWitness witness(node.loop(), node.mesh(), node.config());
+  flows::ControllerEnd flows(node.loop(), node.mesh(), node.config());
   ledger::ControllerEnd ledger(node, store);
   admission::add_registry(node);
   const rollout::ControllerEnd rules(node, store);

@@ -30,15 +30,4 @@ class Witness {
   std::map<mesh::NodeId, Duration> missed_;  // counted in ticks, so that our own pause accuses nobody
 };
 
-/// A Witness that runs by itself, for a controller.
-class TickingWitness {
- public:
-  TickingWitness(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config)
-      : witness_(mesh, config), ticker_(loop, Witness::kPeriod, [this](Instant) { witness_.tick(); }) {}
-
- private:
-  Witness witness_;
-  Ticker ticker_;
-};
-
 }  // namespace seawall::flows

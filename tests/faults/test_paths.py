@@ -294,16 +294,18 @@ def test_a_client_is_reset_after_a_power_cut_that_lost_the_log_of_flows(tcp):
     assert client.ask(timeout=6).label == "reset"
 
 
-@pytest.mark.open_bug("no node knows whom to reset, and the client sends nothing")
-def test_a_client_that_only_waits_is_reset_after_a_power_cut_that_lost_the_log_of_flows():
+@pytest.mark.parametrize("nodes", [
+    pytest.param(["s1", "a1"], id="but_the_controller"),
+    pytest.param(["s1", "a1", "c-1"], id="every_node", marks=pytest.mark.open_bug("no node knows whom to reset, and the client sends nothing"))])
+def test_a_client_that_only_waits_is_reset_after_a_power_cut_that_lost_the_log_of_flows(nodes):
     mesh = Mesh().up()
     client = mesh.client()
     client.connect().sendall(request_bytes("/pay?delay=60", "pay"))
     require(until(lambda: mesh.runs("pay"), 10), "the request did not arrive")
     time.sleep(1)  # its acknowledgement may be delayed
-    mesh.kill("s1", "a1")
+    mesh.kill(*nodes)
     os.remove("state-a1/flows.log")
-    mesh.start("s1", "a1")
+    mesh.start(*nodes)
     mesh.await_service()
     was_reset = until(client.was_closed, 5)
     with excused_if(not was_reset and client.ask(timeout=5).label == "reset"):  # once it speaks

@@ -8,7 +8,7 @@ from rig.client import Client, tally, tls_context
 from rig.mesh import Mesh, Service
 from rig.network import cut, heal, link
 from rig.payers import Payers
-from rig.shell import now, require, sh, spawn, together, until
+from rig.shell import now, paced, require, sh, spawn, together, until
 from rig.sites import announced, flow_rules, take_flowspec
 
 
@@ -126,3 +126,14 @@ def test_a_restart_refuses_a_bad_profile_although_another_services_server_is_dow
     code, text = mesh.ctl("restart a1")
     assert code != 0 and "would refuse keyed requests" in text
     assert mesh.ask(key="next").status == 200
+
+
+def test_a_lone_gateway_keeps_its_baseline_through_a_crash():
+    def usual_rate():
+        return mesh.local("a1").get("cap", {}).get("all", {}).get("usual_per_s", 0)
+    mesh = Mesh().up()
+    until(lambda: paced(20, 1, lambda _: mesh.ask()) and Path("state-a1/baseline").exists(), 45, 0)
+    require(usual_rate() > 10, "it learnt no baseline")
+    mesh.kill("a1")
+    mesh.start("a1")
+    assert until(lambda: usual_rate() > 10, 10)

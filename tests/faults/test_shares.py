@@ -11,7 +11,8 @@ from test_cap import fullest_second
 
 from rig.mesh import Mesh, Service
 from rig.network import cut, drop, heal, stop_dropping
-from rig.shell import require, until
+from rig.open_bug import excused_if
+from rig.shell import require, sh, until
 
 CAP = 200
 
@@ -119,6 +120,33 @@ def test_the_cap_holds_through_hand_overs_at_both_siblings():
             assert mesh.local(name)["cap"]["home_rps"] > 0
         assert until(lambda: rate_over(2) >= 0.7 * CAP, 15)
     assert fullest_second() <= CAP
+
+
+def test_an_heir_keeps_its_inheritance_when_it_and_its_witnesses_crash():
+    mesh, _ = start()
+    with excess_demand(mesh):
+        mesh.kill("a1")
+        require(until(lambda: inherited(mesh), 10, 0.3), "a2 inherited nothing")
+        mesh.kill("a2", "s1", "c-1")
+        mesh.start("a2", "s1", "c-1")
+        assert until(lambda: mesh.local("a2") and inherited(mesh) >= CAP / 4, 20, 0.3)
+        time.sleep(2)
+    assert fullest_second() <= CAP
+
+
+@pytest.mark.open_bug("witnesses keep a gateway's bequest only in memory")
+def test_an_heir_keeps_its_inheritance_through_a_reboot():
+    mesh, _ = start()
+    time.sleep(3)
+    mesh.kill("a1")
+    require(until(lambda: inherited(mesh), 10, 0.3), "a2 inherited nothing")
+    mesh.kill("a2")
+    sh("rm -r /run/a2")
+    mesh.start("a2")
+    require(until(lambda: mesh.local("a2"), 20), "a2 did not start")
+    has_inherited = until(lambda: inherited(mesh), 8, 0.3)
+    with excused_if(until(lambda: mesh.ask(timeout=2).status == 200, 20)):
+        assert has_inherited
 
 
 def test_an_heir_keeps_its_inheritance_through_a_hand_over():

@@ -272,7 +272,7 @@ on opening connections. [Their lost packets passed for pauses](telling-bots-from
 - If a hypervisor pauses a gateway and stops its wall clock too, the gateway wakes believing in its lease and loans. It learns better from the first node that answers a renewal, normally within 0.1 s,
   and they lapse within 2 s in any case. Until then it can send beside the siblings that have its permits. Resume virtual machines with their clocks set, as live migration does.
 - The two sides of a partition must not be given files that each lack the other's nodes, since they then act as two meshes.
-- Only nodes that have heard a gateway since they started can let its share be inherited. So inheritance ends if the heir crashes, if a third of the nodes restart, or if the nodes or the cap in `mesh.toml` change.
+- Only nodes that have heard a gateway since their machines booted can let its share be inherited. So inheritance ends if the heir or a third of the nodes reboot, or if the nodes or the cap in `mesh.toml` change.
   Delete a gateway that will be away for long.
 - Requests that a server had not confirmed when it lost power keep their permits until it is back or removed.
 - Without a 100, a handler that never ends or closes keeps its permit until the application restarts, and a long-poll keeps its permit while it lasts.

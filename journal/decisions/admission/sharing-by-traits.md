@@ -95,7 +95,7 @@ The separate history of handshakes is gone, as are the arrays by resource, and t
 - New customers who share every trait with the bots, such as one merchant's shoppers with one browser, give way with them.
 - Bots that behave like customers for many minutes, while there is room, earn what they used.
 - A new customer who asks many times during a flood looks like a bot that reuses its address. Only its other traits speak for it.
-- The baseline needs 16 s of traffic with room, and is kept only in memory. If all gateways restart together during a flood, only sources' histories are left until it ends.
+- The baseline needs 16 s of traffic with room. If all gateways are down for over 10 minutes during a flood, only sources' histories are left until it ends.
 - A gateway must finish a handshake and read a request to judge it. If bots from fresh addresses leave it short of CPU, new shoppers are turned away with them. If they fill the flow tables, regulars are too.
 - Sites never limit quiet addresses, nor pools whose requests the application accepts. A bot can avoid its limit by also sending a few ordinary requests.
 - A new merchant that opens a connection for each request, and is mostly refused, is limited like a bot. So is a shopper who first comes to a bot's address once it is limited. Their SYNs are dropped, not reset.

@@ -10,7 +10,7 @@
 //  - A sibling inherits while it and two thirds of all nodes grant it that: see inheritance.hpp.
 //  - No node renews a lease and grants its bequest for the same second: see witness.hpp.
 //  - The lease ends early if the monotonic clock has stood still, by the wall clock or by any witness's.
-// Nothing is stored. A new run keeps only the least that any run does, until it has a lease.
+// No lease is stored. A new run keeps only the least that any run does, until it has a lease.
 #pragma once
 
 #include <deque>

@@ -1,7 +1,7 @@
 #include "admission/cap/registry.hpp"
 
 #include "admission/cap/reservations.hpp"
-#include "admission/cap/witness.hpp"
+#include "admission/cap/will_file.hpp"
 #include "node/node.hpp"
 
 namespace seawall::admission {
@@ -13,7 +13,15 @@ class Registry {
   explicit Registry(node::Node& node)
       : witness(node.config(), Clock::now()),
         node_(node),
-        teller_(node.loop(), 1s, [this](Instant now) { tell(now); }) {}
+        wills_(node.directories().runtime / "wills", witness),
+        teller_(node.loop(), 1s, [this](Instant now) { tell(now); }) {
+    reconfigure();
+  }
+
+  void reconfigure() {
+    witness.reconfigure(node_.config());
+    wills_.save();
+  }
 
   void on_hearsay(const mesh::Peer& /*from*/, ByteView payload) {
     if (const auto hearsay = mesh::decode<Hearsay>(payload))
@@ -34,6 +42,7 @@ class Registry {
     if (!renewal || node_.config().find_gateway(from.id) == nullptr) return;
     const Instant now = Clock::now();
     const Testimony testimony = witness.handle(from.id, from.run.value, *renewal, now);
+    wills_.save();
     for (const auto& [silent, permits] : testimony.grants()) book_.note_inherited({silent}, now);
     node_.mesh().send_datagram(from.id, mesh::Topic::testimonies, as_bytes(testimony.SerializeAsString()));
   }
@@ -52,6 +61,7 @@ class Registry {
 
   node::Node& node_;
   ReservationBook book_;
+  WillFile wills_;
   Ticker teller_;
 };
 
@@ -74,7 +84,7 @@ std::shared_ptr<Witness> add_registry(node::Node& node) {
   node.mesh().on_receive(mesh::Topic::reservations, std::bind_front(&Registry::on_reservation, registry));
   node.mesh().on_receive(mesh::Topic::hearsay, std::bind_front(&Registry::on_hearsay, registry));
   node.mesh().on_receive(mesh::Topic::renewals, std::bind_front(&Registry::on_renewal, registry));
-  node.on_reload([registry, &node] { registry->witness.reconfigure(node.config()); });
+  node.on_reload([registry] { registry->reconfigure(); });
   return {registry, &registry->witness};
 }
 

@@ -44,6 +44,20 @@ void Witness::reconfigure(const config::MeshConfig& config) {
   }
 }
 
+std::vector<Witness::Will> Witness::wills() const {
+  std::vector<Will> wills;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.renewal.bequest() > 0) wills.push_back({id, entry.renewal.bequest(), entry.renewal.terms()});
+  }
+  return wills;
+}
+
+void Witness::recall(const Will& will) {
+  Entry& entry = entries_[will.gateway] = {.heard = started_};
+  entry.renewal.set_terms(will.terms);
+  entry.renewal.set_bequest(will.bequest);
+}
+
 void Witness::bequeath(Succession& succession) const {
   succession.set_witness_since_ns(started_.time_since_epoch().count());
   for (const auto& [id, entry] : entries_) {

@@ -11,6 +11,15 @@ namespace seawall::admission {
 
 class Witness {
  public:
+  /// What a gateway last left to each sibling.
+  struct Will {
+    NodeId gateway;
+    std::uint32_t bequest = 0;
+    std::uint64_t terms = 0;
+
+    bool operator==(const Will&) const = default;
+  };
+
   /// An earlier run may have made a grant just before `now`.
   Witness(const config::MeshConfig& config, Instant now) : started_(now) { reconfigure(config); }
 
@@ -24,6 +33,10 @@ class Witness {
   /// A hand-over passes on all that it has heard, or an heir's restart would end its inheritance.
   void bequeath(Succession& succession) const;
   void succeed(const Succession& succession);
+
+  [[nodiscard]] std::vector<Will> wills() const;
+  /// It must be the very last that the earlier run heard, and counts as heard at this one's start.
+  void recall(const Will& will);
 
   /// What that gateway last left to each sibling on these terms.
   [[nodiscard]] std::uint32_t bequest_of(NodeId gateway, std::uint64_t terms) const;

@@ -15,6 +15,22 @@ v1::DirectoryMessage make_offer(const mesh::Mesh& mesh, const Directory& directo
   return message;
 }
 
+void offer_to_gateways(mesh::Mesh& mesh, const Directory& directory, Instant now) {
+  const v1::DirectoryMessage offer = make_offer(mesh, directory, now);
+  if (!offer.has_offer()) return;
+  for (const mesh::Peer& gateway : mesh.peers(config::Role::gateway)) {
+    if (gateway.reachable)
+      mesh.send_message(gateway.id, mesh::Topic::directory, as_bytes(offer.SerializeAsString()));
+  }
+}
+
+void give_copy(mesh::Mesh& mesh, NodeId to, const Directory& directory, const v1::DirectoryMessage& message,
+               Instant now) {
+  const RunId id{message.subscribe().run()};
+  if (const Directory::Run* run = directory.find_run(id); message.has_subscribe() && run != nullptr)
+    send_snapshot(mesh, to, id, *run, now);
+}
+
 void send_snapshot(mesh::Mesh& mesh, NodeId to, RunId id, const Directory::Run& run, Instant now) {
   make_snapshot(id, run, now, [&](const Update& update) {
     v1::DirectoryMessage message;

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kBeaconPeriod = 500ms;
 /// A relative change of room that is worth a beacon of its own.
 constexpr double kNotableChange = 0.1;
-/// Only a gateway that has just started can lack runs that a site has. Later it takes no site's word, since
-/// sites are the most exposed nodes and a false run would reset clients.
+/// Only a gateway that has just started can lack runs that a site or controller has. Later it takes no site's
+/// word, since sites are the most exposed nodes and a false run would reset clients.
 constexpr Duration kYouth = 5min;
 
 bool differs_notably(double a, double b) {
@@ -54,8 +54,7 @@ void GatewayLogic::handle_directory(const mesh::Peer& from, ByteView payload, In
   const auto message = mesh::decode<v1::DirectoryMessage>(payload);
   if (!message) return;
   publisher_.handle(from, *message, now);
-  if (from.role == config::Role::gateway || (from.role == config::Role::site && now - started_ < kYouth))
-    subscriber_.handle(from, *message, now);
+  if (from.role == config::Role::gateway || now - started_ < kYouth) subscriber_.handle(from, *message, now);
   // A site subscribes at the start of a session, and need not wait for the next round of beacons.
   if (message->has_subscribe() && from.role == config::Role::site)
     mesh_.send_datagram(from.id, mesh::Topic::gateways, as_bytes(beacon()));

@@ -63,9 +63,7 @@ void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView paylo
 }
 
 void SiteLogic::handle_directory(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now) {
-  if (const RunId id{message.subscribe().run()};
-      message.has_subscribe() && directory().find_run(id) != nullptr)
-    send_snapshot(mesh_, from.id, id, *directory().find_run(id), now);
+  give_copy(mesh_, from.id, directory(), message, now);
   const auto lock = flows_.lock();
   subscriber_.handle(from, message, now);
   const Update& update = message.update();
@@ -112,12 +110,7 @@ void SiteLogic::tell_dead_ends(Instant now) {
 
 void SiteLogic::offer_copies(Instant now) {
   next_offer_ = now + kOfferPeriod;
-  const v1::DirectoryMessage offer = make_offer(mesh_, directory(), now);
-  if (!offer.has_offer()) return;
-  for (const mesh::Peer& gateway : mesh_.peers(config::Role::gateway)) {
-    if (gateway.reachable)
-      mesh_.send_message(gateway.id, mesh::Topic::directory, as_bytes(offer.SerializeAsString()));
-  }
+  offer_to_gateways(mesh_, directory(), now);
 }
 
 void SiteLogic::refresh(Instant now) {

@@ -11,6 +11,7 @@
 #include "gateway/shard/request_traits.hpp"
 #include "gateway/shard_report.hpp"
 #include "gateway/supervisor/applications.hpp"
+#include "gateway/supervisor/baseline_file.hpp"
 #include "gateway/supervisor/dismissal.hpp"
 #include "gateway/supervisor/drain.hpp"
 #include "gateway/supervisor/futile_retries.hpp"
@@ -118,6 +119,8 @@ class Supervisor {
   Applications applications_;
   ledger::Ledger ledger_;
   Regulars regulars_;
+  BaselineFile baseline_{node_.loop(), node_.directories().state / "baseline",
+                         admission_.supervisor().histories()};
   KnownAddresses known_addresses_{node_};
   Dismissal dismissal_{node_};
   bool is_dismissed_ = false;

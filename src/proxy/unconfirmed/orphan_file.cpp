@@ -4,20 +4,20 @@
 
 #include <fstream>
 
+#include "base/boot_id.hpp"
+
 namespace seawall::proxy {
 namespace {
 
 /// A time that is too early costs only a question to the application.
 constexpr Duration kTimeSlack = 10s;
 
-std::string boot_id() {
-  std::string id;
-  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return "boot-" + id;
+std::string boot_word() {
+  return "boot-" + boot_id();
 }
 
 std::string to_text(const OrphanFile::Connections& connections) {
-  std::string lines = boot_id() + "\n";
+  std::string lines = boot_word() + "\n";
   for (const auto& [connection, expiry] : connections) {
     lines += fmt::format("{} {} {}\n", connection.first.to_string(), connection.second.to_string(),
                          expiry.time_since_epoch() / 1ms);
@@ -31,7 +31,7 @@ OrphanFile::Connections OrphanFile::read(const Path& file) {
   std::ifstream lines(file);
   std::string boot;
   lines >> boot;
-  const bool has_rebooted = boot != boot_id();
+  const bool has_rebooted = boot != boot_word();
   Connections connections;
   std::uint64_t expiry_ms = 0;
   for (std::string own, peer; lines >> own >> peer >> expiry_ms;) {
