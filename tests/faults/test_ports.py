@@ -1,7 +1,9 @@
 """The gateway's ports towards its applications, each of which TIME_WAIT can hold for a minute."""
+import socket
 import time
 from pathlib import Path
 
+from rig.links import start_with_links
 from rig.mesh import Mesh, Service
 from rig.shell import sh, spawn, until
 
@@ -37,3 +39,13 @@ def test_uploads_that_get_204_leave_half_of_the_ports_and_a_late_reader_its_body
     assert int(sh("ss -Htn state time-wait dport 8080 | wc -l", "a1")) < 28232 / 2
     assert until(lambda: mesh.client(service=1).ask(body=b"x" * 40000).status == 202, 20, 1)
     assert until(lambda: bodies, 10) == [b"x" * 40000]
+
+
+def test_passthrough_clients_that_close_first_do_not_use_up_the_ports():
+    mesh = start_with_links(lambda peer: peer.sendall(peer.makefile("rb").read()))
+    sh("sysctl -qw net.ipv4.ip_local_port_range='40000 40299'", "a1")
+    for number in range(700):
+        with mesh.client(service=1).connect(10) as link:
+            link.sendall(b"%d" % number)
+            link.shutdown(socket.SHUT_WR)
+            assert link.makefile("rb").read() == b"%d" % number

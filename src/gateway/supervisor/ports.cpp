@@ -1,17 +1,13 @@
 #include "gateway/supervisor/ports.hpp"
 
 #include <map>
-#include <sstream>
 
-#include "base/files.hpp"
+#include "proxy/io/local_ports.hpp"
 
 namespace seawall::gateway {
 
 size_t count_local_ports() {
-  size_t first = 0;
-  size_t last = 0;
-  std::istringstream(read_file("/proc/sys/net/ipv4/ip_local_port_range")) >> first >> last;
-  return last - first + 1;
+  return proxy::LocalPorts::read().count();
 }
 
 std::vector<double> places_by_ports(const proxy::wire::Setup& setup, size_t ports) {
