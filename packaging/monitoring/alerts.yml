@@ -26,7 +26,7 @@ groups:
       - alert: SeawallOriginsRefusing
         expr: >-
           sum by (service) (rate(seawall_service_requests_total{outcome="refused"}[1m]))
-          > 0.01 * sum by (service) (rate(seawall_service_requests_total{outcome!="bot"}[1m]))
+          > 0.01 * sum by (service) (rate(seawall_service_requests_total{outcome!~"bot|rejected"}[1m]))
           or max(seawall_cap_door_open) == 0
           or sum(rate(seawall_filter_packets_total{verdict="syn_refused"}[1m])) > 0
           or sum(rate(seawall_proxy_no_room_total[1m])) > 0
@@ -44,7 +44,7 @@ groups:
       - alert: SeawallRequestsFailing
         expr: >-
           sum by (service) (rate(seawall_service_requests_total{outcome="failed"}[1m]))
-          > 0.05 * sum by (service) (rate(seawall_service_requests_total{outcome!="bot"}[1m]))
+          > 0.05 * sum by (service) (rate(seawall_service_requests_total{outcome!~"bot|rejected"}[1m]))
         for: 2m
         labels: { severity: critical }
         annotations:

@@ -29,8 +29,12 @@ struct ServiceCounts {
   /// From a request's first byte to the head of its answer. Refusals are left out.
   std::array<std::uint64_t, kWaitBounds.size() + 1> waits{};
   std::uint64_t waited_us = 0;
+  /// By a limit rule, or for a key that is in use. Nothing is amiss with the service, so `requests` omits
+  /// them.
+  std::uint64_t rejected = 0;
 
   void add(Served served) { ++requests[static_cast<size_t>(served)]; }
+  void add_rejected() { ++rejected; }
   void add(Served served, Duration wait) {
     add(served);
     ++waits[std::ranges::lower_bound(kWaitBounds, wait) - kWaitBounds.begin()];
@@ -41,6 +45,7 @@ struct ServiceCounts {
     std::ranges::transform(requests, more.requests, requests.begin(), std::plus());
     std::ranges::transform(waits, more.waits, waits.begin(), std::plus());
     waited_us += more.waited_us;
+    rejected += more.rejected;
     return *this;
   }
 };

@@ -115,6 +115,11 @@ bool implies_unused_key(Refusal refusal) {
          refusal != Refusal::application_timeout;
 }
 
+bool is_clients_doing(Refusal refusal) {
+  return refusal == Refusal::rate_limited || refusal == Refusal::key_running ||
+         refusal == Refusal::key_in_use || refusal == Refusal::key_mismatch;
+}
+
 bool is_for_room(Refusal refusal) {
   return refusal == Refusal::over_cap || refusal == Refusal::slow_down || refusal == Refusal::gateway_busy ||
          refusal == Refusal::no_application;

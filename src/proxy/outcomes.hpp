@@ -48,6 +48,9 @@ Answer answer_for(Refusal refusal);
 bool closes_connection(Refusal refusal);
 /// As against one that says what is wrong with the request or its key.
 bool is_for_room(Refusal refusal);
+/// Whether it is what a sound mesh tells a client that passes its limit, or repeats a key too soon or
+/// wrongly.
+bool is_clients_doing(Refusal refusal);
 /// Whether its client may take it that this attempt has left the key as it was.
 bool implies_unused_key(Refusal refusal);
 

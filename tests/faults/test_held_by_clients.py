@@ -6,7 +6,6 @@ import pytest
 
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import background, require, until
 from test_open_connections import WEBSOCKET, serve_streams
 
@@ -53,14 +52,13 @@ def test_one_source_cannot_take_all_memory_for_bodies():
     assert clients
 
 
-@pytest.mark.open_bug("unfinished heads are not counted by source")
 def test_a_source_that_has_taken_its_memory_cannot_hold_more_in_unfinished_heads():
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     bodies = hold(mesh, 1200, request_bytes(body=b"x" * 260_000)[:250_000])
     require(until(lambda: mesh.metrics("a1")['proxy_refusals_total{reason="gateway_busy"}'] > 0, 10), "the memory did not run out")
     heads = hold(mesh, 800, b"POST /pay HTTP/1.1\r\nPadding: " + b"x" * 30_000)  # small bodies would be refused from 16 MiB
-    with excused_if(mesh.ask().status == 200):  # others are still served
-        assert bodies and until(lambda: any(client.sock and client.was_closed() for client in heads), 2)
+    assert mesh.ask().status == 200
+    assert bodies and until(lambda: any(client.sock and client.was_closed() for client in heads), 2)
 
 
 def test_one_source_cannot_take_every_websocket():

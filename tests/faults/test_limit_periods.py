@@ -1,18 +1,36 @@
 """A `limit` rule passes no more than its number in each period."""
 import time
+from pathlib import Path
 
 import pytest
 
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
-from rig.shell import now, require, until
+from rig.shell import now, require, spawn, until
+
+# It refuses every other stream of a refund, ahead of the PING that would confirm it.
+REFUSING_SERVER = """
+let refunds = 0;
+require('http2').createServer((request, answer) => answer.end()).listen(8090);
+require('net').createServer(gateway => {
+  const server = require('net').connect(8090).on('error', () => {});
+  server.pipe(gateway).on('error', () => {}).on('data', bytes => {
+    if (!bytes.includes('a refund') || ++refunds % 2 == 0) return server.write(bytes);
+    while (bytes[3] != 0) bytes = bytes.subarray(9 + bytes.readUIntBE(0, 3));
+    gateway.end(Buffer.from([0, 0, 4, 3, 0, ...bytes.subarray(5, 9), 0, 0, 0, 7]));
+  });
+}).listen(8080);
+"""
 
 
 def start(period, origins=None):
     mesh = Mesh(origins).up()
+    return limit_refunds(mesh, period, lambda: mesh.client_of("a1"))
+
+
+def limit_refunds(mesh, period, new_client):
     mesh.must(f"rules add limit 10 requests path /refund per account every {period}")
     mesh.must("rules add drop requests path /marker")
-    require(until(lambda: mesh.client_of("a1").ask_once("/marker").status == 403, 20), "the rules did not reach the gateway")
+    require(until(lambda: new_client().ask_once("/marker").status == 403, 20), "the rules did not reach the gateway")
     time.sleep(1)  # for its other shards and its counters
     return mesh
 
@@ -57,7 +75,6 @@ def test_a_limit_passes_no_more_than_its_number_in_one_period():
     assert passed <= 10
 
 
-@pytest.mark.open_bug("a rule's refusals are counted with those for want of room")
 def test_a_limit_rule_does_not_feed_the_alert_for_full_origins():
     def counted(outcome=""):
         return sum(value for name, value in mesh.metrics("a1").items() if name.startswith("service_requests_total") and outcome in name)
@@ -67,5 +84,14 @@ def test_a_limit_rule_does_not_feed_the_alert_for_full_origins():
     require(sum(refund(client) for _ in range(15)) == 10, "the limit does not work")
     require(until(lambda: counted() >= total + 15, 20), "the requests were not counted")
     refused = counted('outcome="refused"') - before
-    with excused_if(refused <= 6):  # with the marker's
-        assert refused == 0
+    assert refused == 0
+
+
+def test_a_request_that_is_sent_again_counts_once():
+    mesh = Mesh(extra="[gateway.service.payments]\napplication_http2 = true\n", own_applications=True)
+    Path("server.js").write_text(REFUSING_SERVER)
+    spawn("server", "node server.js", "app-a")
+    client = limit_refunds(mesh.up(), "1d", mesh.client).client()
+    labels = [client.ask("/refund", body=b"a refund", headers={"Authorization": "Bearer one"}).label for _ in range(11)]
+    require(until(lambda: mesh.metrics("a1")["proxy_refused_streams_total"] >= 5, 10), "nothing was sent again")
+    assert labels == ["200"] * 10 + ["429 rate_limited"]

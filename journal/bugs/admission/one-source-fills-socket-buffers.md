@@ -22,7 +22,7 @@ stop growing. Nothing is reset, since an honest merchant's downloads look the sa
 No shard sees all of a source's routes, so none knows which holds most. Each therefore publishes its own heaviest, and the sum stands in for it. With one shard this is the old rule exactly.
 
 **Still open.** Streams that began together and whose decoders grow later can still take the decoders' room from others. To reserve each window at the head would withhold honest streams, which mostly stay small.
-Unfinished heads and segments behind a gap are bounded only by the number of connections: to see the latter, every sweep would have to ask about every idle socket. The decoders and the segments have unit tests that are expected to fail.
+They have a unit test that is expected to fail. [Unfinished heads and segments behind a gap](../proxy/heads-and-gaps-hold-memory.md) are counted.
 
 **Cost.** One system call for each such socket in each sweep. A connection that was narrowed stays so, and carries 128 KiB a round trip. One source alone now has 64 MiB of answers held, where it had 128.
 

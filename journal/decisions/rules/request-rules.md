@@ -32,6 +32,4 @@ Without request rules, a request pays one test of a flag. The cost with rules wa
 - A gateway that is cut off from the controllers keeps its old rules. A site withdraws in that case. A gateway that did so would stop payments
   whenever the controllers are down.
 - `Retry-After` is always 1, even for a limit over a day.
-- Requests that a rule refuses never reach admission, so they do not count towards a ban, and each still costs a gateway an answer.
-- A keyed request whose detour fell silent is asked about again, and so counts twice. Skipping every request that had already waited was a wrong
-  guess: those held through a gateway's restart have waited too, and would have passed every rule.
+- Requests over a limit do not count towards a ban, as dropped ones do. Their responses [are charged to their source](../proxy/costly-work-takes-turns-by-source.md).

@@ -17,8 +17,7 @@ using rules::Action;
 
 /// Its own gateway has judged a guest, and this one a request that is asked about again.
 bool is_new_request(const proxy::Query& query) {
-  return query.head != nullptr && query.passage == nullptr && !query.refused_by &&
-         !query.found_no_application;
+  return query.head != nullptr && query.passage == nullptr && !query.is_asked_again;
 }
 
 /// Anyone can type a certificate's subject into a header, so its holder has meters of their own.

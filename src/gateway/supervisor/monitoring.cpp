@@ -54,10 +54,12 @@ ServiceCounts Supervisor::served(const std::string& service) const {
 
 void Supervisor::collect_served(node::Metrics& metrics, const std::string& service) const {
   const ServiceCounts counts = served(service);
-  for (size_t i = 0; i < kServedNames.size(); ++i) {
+  const auto count = [&](std::string_view outcome, std::uint64_t requests) {
     metrics.counter("service_requests_total", "Valid requests of this gateway's clients, by what they got.",
-                    counts.requests[i], {{"service", service}, {"outcome", std::string(kServedNames[i])}});
-  }
+                    requests, {{"service", service}, {"outcome", std::string(outcome)}});
+  };
+  for (size_t i = 0; i < kServedNames.size(); ++i) count(kServedNames[i], counts.requests[i]);
+  count("rejected", counts.rejected);
   node::Metrics::Buckets buckets;
   for (size_t i = 0; i < counts.waits.size(); ++i)
     buckets[i < kWaitBounds.size() ? to_seconds(kWaitBounds[i]) : HUGE_VAL] = counts.waits[i];

@@ -5,14 +5,17 @@
 
 namespace seawall::proxy {
 
+inline size_t memory_of(const Head& head) {
+  size_t bytes = head.method.size() + head.target.size();
+  for (const Field& field : head.fields) bytes += sizeof field + field.name.size() + field.value.size();
+  return bytes;
+}
+
 class HeadWork {
  public:
   explicit HeadWork(IncomingRequest& request) : pace_(request.pace()) {
     constexpr size_t kUsualBytes = 4096;
-    const Head& head = request.head();
-    size_t bytes = head.method.size() + head.target.size();
-    for (const Field& field : head.fields) bytes += sizeof field + field.name.size() + field.value.size();
-    if (bytes > kUsualBytes) began_ = Clock::now();
+    if (memory_of(request.head()) > kUsualBytes) began_ = Clock::now();
   }
   HeadWork(const HeadWork&) = delete;
   HeadWork& operator=(const HeadWork&) = delete;

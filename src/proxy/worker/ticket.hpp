@@ -28,6 +28,7 @@ struct Query {
   bool may_last = false;              ///< A GET, which may be a long-poll, a stream or a WebSocket.
   bool is_passthrough = false;        ///< A whole connection, which can take no detour.
   bool is_inherited = false;          ///< An earlier process let it in, so it only takes up its place.
+  bool is_asked_again = false;        ///< After an earlier verdict of this gateway's.
   bool found_no_application = false;  ///< So it can only go elsewhere.
   std::optional<std::uint64_t> refused_by;  ///< The host of a detour that it has come back from.
   Duration waited{};                        ///< For an earlier verdict of this gateway's.
