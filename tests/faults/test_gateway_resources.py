@@ -51,7 +51,6 @@ def test_a_restart_keeps_more_websockets_than_one_process_has_descriptors_for():
     assert kept == 360
 
 
-@pytest.mark.open_bug("nothing counts the ports that closed WebSockets leave in TIME_WAIT")
 def test_websockets_that_come_and_go_leave_ports_for_payments():
     def serve_and_close(request):
         serve_websocket(request) if request.headers["Upgrade"] else request.answer(200, request.read_body(), {"Connection": "close"})
@@ -66,8 +65,7 @@ def test_websockets_that_come_and_go_leave_ports_for_payments():
         if status != 101:
             break
     answer = merchant.ask(key="second")
-    with excused_if(answer.status == 503 and mesh.runs("second") == 0):
-        assert answer.label == "200"
+    assert answer.label == "200"
 
 
 def test_websockets_do_not_keep_the_memory_of_each_reload():
@@ -97,7 +95,6 @@ def test_websockets_do_not_keep_the_memory_of_each_reload():
     assert growth < 40
 
 
-@pytest.mark.open_bug("every process writes its log on its event loop")
 def test_a_gateway_serves_while_nothing_reads_its_log():
     """Each withheld response writes a warning."""
     os.mkfifo("journal")
@@ -120,8 +117,7 @@ def test_a_gateway_serves_while_nothing_reads_its_log():
         if mesh.ask("/export.7z", method="GET", timeout=2).status != 502:
             break
     answer = merchant.ask(key="second", timeout=3)
-    with excused_if(answer.label in ("timeout", "reset")):
-        assert answer.label == "200"
+    assert answer.label == "200"
     stalled.clear()
     background(read_log)
     assert until(lambda: mesh.ask(timeout=3).status == 200, 40)

@@ -35,7 +35,10 @@ std::optional<Trouble> H1Request::decode() {
 
 Task<std::optional<Trouble>> H1Request::read_head() {
   std::optional<Trouble> trouble = take_input();
-  while (!trouble && is_in_head()) trouble = co_await read_more();
+  while (!trouble && is_in_head()) {
+    if (!hold_head(client_.input.view().size())) co_return Trouble{Refusal::gateway_busy};
+    trouble = co_await read_more();
+  }
   const std::string* expect = head().find("Expect");
   expects_continue_ =
       expect != nullptr && head().version >= 11 && same_ignoring_case(*expect, "100-continue");

@@ -84,6 +84,7 @@ Exchange::Phase Exchange::phase() {
 void Exchange::count() {
   ServiceCounts& counts = context_.counters.service(service_->name);
   const int status = reply_.status();
+  if (refusal_ && is_clients_doing(*refusal_)) return counts.add_rejected();
   if (refusal_ && status != 502 && status != 504)
     return counts.add(from_bot_ ? Served::bot : Served::refused);
   if (result_.is_rejection() && ticket_) ticket_->report_rejected();
@@ -252,6 +253,7 @@ Task<Next> Exchange::answer_alone() {
 void Exchange::ask(Duration waited, bool found_no_application) {
   const HeadWork work(request_);
   Query query = describe(waited, found_no_application);
+  query.is_asked_again = std::exchange(was_asked_, true);
   keyed_ = service_->keys.has_key(request_.head());
   if (keyed_) {
     query.keyed = request_.describe_key(service_->keys, sender_, sent_fields_);

@@ -107,6 +107,7 @@ class Exchange final : Relay::Policy {
   std::optional<Refusal> refusal_;
   bool is_counted_ = false;  // it is a valid request of this gateway's own client
   bool from_bot_ = false;
+  bool was_asked_ = false;
   std::optional<Refusal> waited_in_vain_;
 
   // For the access log.

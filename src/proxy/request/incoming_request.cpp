@@ -3,6 +3,7 @@
 #include "proxy/hiding/base64_frames.hpp"
 #include "proxy/http/forwarding.hpp"
 #include "proxy/http/route.hpp"
+#include "proxy/request/head_work.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -52,7 +53,8 @@ Task<std::optional<Trouble>> IncomingRequest::read_more(Instant give_up) {
 
 Task<std::optional<Trouble>> IncomingRequest::read_start_of_body(bool may_be_stream) {
   route_ = route_of(head());
-  if (!context_.sockets.admit(stream(), source_of(address_), route_))
+  if (!context_.sockets.admit(stream(), source_of(address_), route_) ||
+      (!is_whole() && !hold_head(memory_of(head()))))
     co_return Trouble{Refusal::gateway_busy};
   if (!is_whole() && !co_await invite_body()) co_return Trouble{std::nullopt, Ending::broken};
   Instant give_up = Fiber::kNever;

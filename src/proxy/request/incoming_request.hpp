@@ -16,6 +16,7 @@
 namespace seawall::proxy {
 
 constexpr size_t kHeldBodyBytes = size_t{256} << 10;
+constexpr size_t kUncountedHeadBytes = 4096;
 
 /// Why a request cannot go on: what to answer, if anything, and how the connection ends.
 struct Trouble {
@@ -91,6 +92,7 @@ class IncomingRequest {
         fiber_(fiber),
         address_(address),
         held_(context, address),
+        held_head_(context, address),
         pace_(context.pacer, fiber, source_of(address)) {}
   ~IncomingRequest() = default;
 
@@ -102,6 +104,8 @@ class IncomingRequest {
   virtual std::optional<Trouble> decode() = 0;
   [[nodiscard]] virtual bool is_malformed() const = 0;
 
+  /// Call it before a wait for the client. False if its source has no memory left for so long a head.
+  bool hold_head(size_t bytes) { return bytes <= kUncountedHeadBytes || held_head_.grow_to(bytes); }
   /// Decodes, and hashes what that gave.
   std::optional<Trouble> take_input();
   Task<std::optional<Trouble>> read_more(Instant give_up = Instant::max());
@@ -115,6 +119,7 @@ class IncomingRequest {
   Instant began_ = Clock::now();
   Arrival arrival_{began_};
   HeldBytes held_;
+  HeldBytes held_head_;
   Pace pace_;
   std::uint64_t route_ = 0;
   std::string start_of_body_;

@@ -1,11 +1,8 @@
 #include "proxy/upstream/pool.hpp"
 
-#include <netinet/in.h>
-
-#include <boost/asio/ip/tcp.hpp>
 #include <tuple>
 
-#include "base/asio_address.hpp"
+#include "proxy/io/local_ports.hpp"
 #include "proxy/upstream/http2_transport.hpp"
 
 namespace seawall::proxy {
@@ -28,22 +25,12 @@ constexpr size_t kMostStale = 8;
 /// From a server's last look at an idle connection until its close.
 constexpr Duration kTimeToClose = 1ms;
 
-/// Linux tries every even port before an odd one, so connect() takes 20 times as long once half are in use.
-/// From 6.8 on it takes the next free one for a socket with a range of its own. This range narrows nothing.
-void use_any_port(const UniqueFd& fd) {
-  constexpr int kLocalPortRange = 51;  // IP_LOCAL_PORT_RANGE, which the C library's headers lack
-  constexpr std::uint32_t kAllPorts = 0xffff'0001;
-  setsockopt(fd.get(), IPPROTO_IP, kLocalPortRange, &kAllPorts, sizeof kAllPorts);
-}
-
 }  // namespace
 
 Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint endpoint, TlsSession tls,
                                          Protocol protocol, Instant deadline) {
-  const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(endpoint);
-  UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  use_any_port(fd);
-  if (!fd || (connect(fd.get(), peer.data(), peer.size()) != 0 && errno != EINPROGRESS)) co_return nullptr;
+  UniqueFd fd = begin_connection(endpoint);
+  if (!fd) co_return nullptr;
   if (protocol == Protocol::http2) {
     auto transport = std::make_unique<Http2Transport>(poller, std::move(fd), std::move(tls));
     if (!co_await transport->open(fiber, deadline)) co_return nullptr;
