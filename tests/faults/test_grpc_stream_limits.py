@@ -1,11 +1,8 @@
 """Harmless gRPC streams meet limits that are meant for uploads and floods."""
 import queue
 
-import pytest
-
-from rig.frames import DATA, END_STREAM, ENHANCE_YOUR_CALM, FrameClient, call_head, frame, grpc_message
+from rig.frames import DATA, END_STREAM, FrameClient, call_head, frame, grpc_message
 from rig.http2 import GRPC_SERVER, channel, http2_mesh, outcome
-from rig.open_bug import excused_if
 from rig.shell import require
 
 
@@ -20,7 +17,6 @@ def test_idle_grpc_streams_are_not_counted_as_uploads():
     assert greetings == [b"hello"] * 11
 
 
-@pytest.mark.open_bug("small DATA frames for a stream that has just ended count as a flood")
 def test_records_on_their_way_to_a_rejected_upload_are_no_flood():
     """As grpc-go does, the client gives each record a frame. It stays within the stream's window."""
     client = FrameClient(http2_mesh(GRPC_SERVER))
@@ -29,5 +25,4 @@ def test_records_on_their_way_to_a_rejected_upload_are_no_flood():
     client.send(frame(DATA, 0, 1, grpc_message(b"entry")) * 6000)
     client.send(call_head(3, "/Payments/Pay") + frame(DATA, END_STREAM, 3, grpc_message(b"500")))
     client.read_until(lambda: 3 in client.ended)
-    with excused_if(client.goaway == ENHANCE_YOUR_CALM):
-        assert (client.goaway, client.bodies.get(3)) == (None, grpc_message(b"paid"))
+    assert (client.goaway, client.bodies.get(3)) == (None, grpc_message(b"paid"))

@@ -3,10 +3,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import pytest
-
 from rig.http2 import node, node_mesh
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
 SERVER = """
@@ -25,7 +22,6 @@ session.on('connect', () => fs.writeFileSync('paying', ''));
 """
 
 
-@pytest.mark.open_bug("the cancellations of a whole hold are charged to the frame budget at once")
 def test_a_client_whose_deadlines_pass_in_a_hold_is_not_taken_for_a_flooder():
     mesh, threads = node_mesh(SERVER), ThreadPoolExecutor()
     client, payer = mesh.client(), threads.submit(node, PAYER)
@@ -36,5 +32,4 @@ def test_a_client_whose_deadlines_pass_in_a_hold_is_not_taken_for_a_flooder():
     restart.result()
     time.sleep(1)
     Path("stop").touch()
-    with excused_if(payer.result() == "GOAWAY 11"):
-        assert payer.result() == "kept"
+    assert payer.result() == "kept"

@@ -4,6 +4,8 @@
 
 **Cause.** `H2Connection::feed` charges every HEADERS frame to the budget for empty frames, and a request earns it back only with its answer. A new connection can pay for 64, and its source for 2,000 more.
 
-**Fix.** It is not fixed yet.
+**Fix.** What an answer earns is lent when the stream opens, and taken back if it ends without one.
 
-**Test.** `test_a_batch_of_payments_on_many_new_connections_is_no_flood` in `tests/faults/test_http2_bursts.py`.
+**Cost.** A flooder gets 400 more frames on each connection.
+
+**Test.** `test_a_batch_of_payments_on_many_new_connections_is_no_flood`.

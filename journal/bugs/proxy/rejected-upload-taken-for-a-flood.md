@@ -4,6 +4,6 @@
 
 **Cause.** DATA under 1 KiB costs a frame, which is refunded only while its stream exists. Thousands can be on their way within the window.
 
-**Fix.** It is not fixed yet.
+**Fix.** When the gateway resets a stream that its client has not ended, DATA for closed streams is free up to that stream's window. Empty frames still cost.
 
-**Test.** `test_records_on_their_way_to_a_rejected_upload_are_no_flood` in `tests/faults/test_grpc_stream_limits.py` is expected to fail.
+**Test.** `test_records_on_their_way_to_a_rejected_upload_are_no_flood`.

@@ -44,6 +44,10 @@ class H2Channel final : public Transport {
   /// Whether the request has ended, and all of it has been read.
   [[nodiscard]] bool is_read() const { return has_received_end_ && received_.empty(); }
   [[nodiscard]] bool has_received_end() const { return has_received_end_; }
+  /// The most that the client may have on its way.
+  [[nodiscard]] std::int32_t open_window() const {
+    return has_received_end_ ? 0 : NGHTTP2_INITIAL_WINDOW_SIZE + extra_window_;
+  }
 
   /// A length takes the place of any Content-Length.
   void send_head(const Head& head, std::optional<std::uint64_t> length, bool has_body);

@@ -20,12 +20,15 @@ constexpr std::uint64_t kLeavePing = ~std::uint64_t{0};
 
 // In the budget's frames.
 constexpr int kCostOfWastedStream = 4;
+/// It is lent when the stream opens, since a batch has many open before any is answered.
 constexpr int kWorthOfAnswer = 4;
 /// A stream that waits for its client costs one frame in so many sweeps.
 constexpr int kSweepsForEachFrame = 4;
 constexpr Duration kStall = 500ms;
-/// DATA of this size is free even for a stream that has ended, since it may have been on its way.
+/// DATA of this size is always free.
 constexpr size_t kFullFrameBytes = 1024;
+/// More than all streams' windows together.
+constexpr std::int32_t kMostLateBytes = 16 << 20;
 /// A head costs a frame for each whole table that it refers to.
 constexpr std::ptrdiff_t kTableBytes = NGHTTP2_DEFAULT_HEADER_TABLE_SIZE;
 
@@ -153,6 +156,9 @@ void H2Connection::receive() {
   }
   if (!is_held_ && !waiting_.empty()) {
     waiting_memory_.grow_to(0);
+    // Their deadlines passed through no fault of the client's.
+    if (const size_t dropped = drop_cancelled_streams(waiting_)) unsent_.append(window_update(dropped));
+    last_taken_ = Clock::now();
     feed(std::exchange(waiting_, {}), true);
   }
   for (bool may_read = true; stage_ < Stage::stopped;) {
@@ -195,7 +201,7 @@ size_t H2Connection::feed(std::string_view input, bool is_spelt_out) {
       waiting_ += run->bytes;
       continue;
     }
-    if (run->type != NGHTTP2_DATA || run->bytes.size() < kFullFrameBytes) link_.budget.spend(run->frames);
+    if (run->type != NGHTTP2_DATA || !is_free(*run)) link_.budget.spend(run->frames);
     if (run->type == NGHTTP2_HEADERS && !is_greeted_)
       link_.budget.spend(static_cast<int>(run->bytes.size() / kFullFrameBytes));
     if (!session().receive(run->bytes)) fail(Ending::flooding);
@@ -218,6 +224,16 @@ std::string H2Connection::spell_out(const FrameRun& head) {
   link_.budget.spend(
       std::max(static_cast<int>((std::ssize(frames) - 2 * std::ssize(head.bytes)) / kTableBytes), 0));
   return frames;
+}
+
+// What was on its way to a stream that we have reset is no flood.
+bool H2Connection::is_free(const FrameRun& data) {
+  const auto bytes = static_cast<std::int32_t>(data.bytes.size() - kFrameHeaderBytes);
+  H2Stream* stream = find(data.stream);
+  const bool is_late =
+      (stream == nullptr || stream->channel().is_closed()) && bytes > 0 && bytes <= late_bytes_;
+  if (is_late) late_bytes_ -= bytes;
+  return is_late || data.bytes.size() >= kFullFrameBytes;
 }
 
 // Once heads are spelt out, no frame of one stream depends on those of another.
@@ -247,6 +263,7 @@ void H2Connection::on_begin_fields(std::int32_t id) {
     return;
   }
   streams_.push_back(std::make_unique<H2Stream>(context_, link_, order_, address_, id));
+  link_.budget.earn(kWorthOfAnswer);
 }
 
 void H2Connection::on_field(std::int32_t id, std::string_view name, std::string_view value) {
@@ -282,6 +299,8 @@ void H2Connection::on_frame(const nghttp2_frame& frame) {
 }
 
 void H2Connection::on_frame_sent(const nghttp2_frame& frame) {
+  if (H2Stream* stream = frame.hd.type == NGHTTP2_RST_STREAM ? find(frame.hd.stream_id) : nullptr)
+    late_bytes_ = std::min(late_bytes_ + stream->channel().open_window(), kMostLateBytes);
   if ((frame.hd.type != NGHTTP2_HEADERS && frame.hd.type != NGHTTP2_DATA) ||
       (frame.hd.flags & NGHTTP2_FLAG_END_STREAM) == 0)
     return;
@@ -367,7 +386,7 @@ bool H2Connection::reap() {
       has_reset = true;
     }
     if (!stream->is_over()) return false;
-    if (stream->was_answered()) link_.budget.earn(kWorthOfAnswer);
+    if (!stream->was_answered()) link_.budget.spend(kWorthOfAnswer);
     if (!channel.has_sent_end() && !stream->was_answered()) link_.budget.spend(kCostOfWastedStream);
     must_move |= stream->moves_on();
     return true;

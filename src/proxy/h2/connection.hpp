@@ -72,6 +72,7 @@ class H2Connection final : H2Session::Handler {
   /// Empty if the head ends the connection.
   std::string spell_out(const FrameRun& head);
   [[nodiscard]] bool must_wait(const FrameRun& run) const;
+  bool is_free(const FrameRun& data);
   bool may_keep(size_t bytes);
   void settle_budget();
   void start_streams();
@@ -107,6 +108,7 @@ class H2Connection final : H2Session::Handler {
   size_t unacknowledged_ = 0;
   std::int64_t sent_after_refusals_ = 0;  // bytes; below 0 while the framed refusals are unsent
   std::int32_t last_stream_ = 0;
+  std::int32_t late_bytes_ = 0;  // that may still come for streams which we have reset
   std::uint32_t framed_refusals_ = 0;
   std::uint32_t pinged_refusals_ = 0;
   std::uint8_t sweeps_ = 0;

@@ -1,5 +1,6 @@
 #include "proxy/h2/frames.hpp"
 
+#include <absl/container/flat_hash_set.h>
 #include <nghttp2/nghttp2.h>
 
 #include <array>
@@ -41,6 +42,41 @@ std::optional<FrameRun> first_frames(std::string_view input) {
     break;
   }
   return run;
+}
+
+size_t drop_cancelled_streams(std::string& frames) {
+  const auto for_each_frame = [&](const auto& visit) {
+    for (std::string_view rest = frames; rest.size() >= kFrameHeaderBytes;) {
+      const FrameHeader header = FrameHeader::read(rest);
+      const std::string_view frame = rest.substr(0, kFrameHeaderBytes + header.length);
+      visit(header, frame);
+      rest.remove_prefix(frame.size());
+    }
+  };
+  absl::flat_hash_set<std::int32_t> cancelled;
+  std::int32_t newest = 0;
+  for_each_frame([&](const FrameHeader& header, std::string_view) {
+    if (header.type == NGHTTP2_RST_STREAM) cancelled.insert(header.stream);
+    newest = std::max(newest, header.stream);
+  });
+  cancelled.erase(newest);
+  std::string kept;
+  size_t window = 0;
+  for_each_frame([&](const FrameHeader& header, std::string_view frame) {
+    if (!cancelled.contains(header.stream)) {
+      kept += frame;
+    } else if (header.type == NGHTTP2_DATA) {
+      window += header.length;
+    }
+  });
+  frames = std::move(kept);
+  return window;
+}
+
+std::string window_update(size_t bytes) {
+  std::array<std::uint8_t, 4> payload{};
+  boost::endian::store_big_u32(payload.data(), bytes);
+  return FrameHeader{payload.size(), NGHTTP2_WINDOW_UPDATE}.text().append(as_text(payload));
 }
 
 }  // namespace seawall::proxy

@@ -1,4 +1,4 @@
-// Finds where a client's frames end, so that nghttp2 is only ever given whole ones. It interprets nothing.
+// Finds where a client's frames end, so that nghttp2 is only ever given whole ones.
 #pragma once
 
 #include <cstdint>
@@ -33,5 +33,12 @@ struct FrameRun {
 
 /// The first in `input`. Nothing if it is longer, or in more pieces, than any head that could be accepted.
 std::optional<FrameRun> first_frames(std::string_view input);
+
+/// Takes the streams that are reset in them out of whole frames that no session has seen. The newest stays,
+/// since frames for a stream beyond it would be an error. Returns how much of the connection's window they
+/// took.
+size_t drop_cancelled_streams(std::string& frames);
+/// For the connection.
+std::string window_update(size_t bytes);
 
 }  // namespace seawall::proxy
