@@ -46,3 +46,26 @@ def test_bursts_do_not_use_up_a_servers_connections():
         answers += together(lambda client: client.ask(), clients)
         time.sleep(1.5)
     assert tally(answers) == {"200": 200}
+
+
+# From 3 s on it reads nothing, as if its close took 0.3 s to arrive.
+SILENT_CLOSE = """
+const server = require('http2').createServer((request, answer) => {
+  const session = request.stream.session, end = () => session.raw.destroy();
+  if (Date.now() - session.used >= 3000) return end();
+  clearTimeout(session.timer);
+  Object.assign(session, {used: Date.now(), timer: setTimeout(end, 3300)});
+  request.resume().on('end', () => setTimeout(() => answer.end('paid'), 50));
+});
+let newest;
+server.prependListener('connection', socket => newest = socket).on('session', session => session.raw = newest).listen(process.argv[2]);
+"""
+
+
+def test_a_burst_does_not_cross_an_idle_close_without_goaway():
+    mesh, answers = node_mesh(SILENT_CLOSE, lines=ONE_SHARD), []
+    clients = [mesh.client() for _ in range(30)]
+    for _ in range(4):
+        answers += together(lambda client: client.ask(), clients)
+        time.sleep(3)
+    assert tally(answers) == {"200": 120}

@@ -2,11 +2,8 @@
 import os
 from pathlib import Path
 
-import pytest
-
 from rig.client import Pool, tally, tls_context
 from rig.http2 import http2_mesh
-from rig.open_bug import excused_if
 from rig.shell import paced, sh
 
 JARS = ":".join(f"/usr/share/java/{name}.jar" for name in ("jetty9-server", "jetty9-http", "jetty9-io", "jetty9-util", "jetty9-http2-server",
@@ -36,7 +33,6 @@ public class Shop {
 """
 
 
-@pytest.mark.open_bug("Jetty closes a connection on which the gateway's PINGs and DATA for closed streams pass 128 a second")
 def test_one_clients_rejected_uploads_strand_no_other_clients_payment_at_jetty():
     def send(turn, n):
         if n % 3:
@@ -54,5 +50,4 @@ def test_one_clients_rejected_uploads_strand_no_other_clients_payment_at_jetty()
             break
     paid = sum(answer.status == 200 for answer in answers)
     assert paid > 0
-    with excused_if(lost < paid):
-        assert lost == 0
+    assert lost == 0

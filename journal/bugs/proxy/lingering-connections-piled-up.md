@@ -10,6 +10,6 @@ But the pool reused it for only 1 s, so each burst opened new ones.
 
 Closing the oldest for each new one was considered, but would lose unread bodies again. Always reusing them would let a quiet service's requests cross a server's idle close.
 
-**Cost.** In bursts, a request can now cross that close. It is sent again if the server sent GOAWAY, and is otherwise a lost outcome.
+**Cost.** In bursts, a request could cross that close, until [the pool learnt each server's timeout](idle-close-without-goaway.md).
 
 **Test.** `test_bursts_do_not_use_up_a_servers_connections`.

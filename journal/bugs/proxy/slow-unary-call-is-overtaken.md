@@ -9,3 +9,6 @@
 **Cost.** A stream whose server speaks first starts two round trips later, and at most 0.5 s.
 
 **Test.** `test_a_unary_call_that_takes_a_round_trip_to_arrive_is_not_overtaken`. Its client pauses within the message, in place of a distant line.
+
+With grpcio's client 40 ms away, Node's server ran 0 of 60 pairs in the wrong order, against 60 before. grpcio's server, which starts each handler on a thread, still began the second first in 13 of 60.
+It did so in 6 of 60 with keyed calls before the fix, which were already sent in order.

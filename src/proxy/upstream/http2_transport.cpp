@@ -69,6 +69,7 @@ void Http2Transport::on_data(std::int32_t stream, std::string_view bytes) {
 void Http2Transport::on_frame_sent(const nghttp2_frame& frame) {
   if (frame.hd.stream_id == 0) return;
   stream_.sent_bytes += frame.hd.length;
+  ++stream_.sent_frames;
   if (frame.hd.type == NGHTTP2_HEADERS && std::exchange(pings_next_head_, false))
     nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, ping_for_head(stream_.id).data());
   if ((frame.hd.flags & NGHTTP2_FLAG_END_STREAM) == 0) return;
@@ -191,7 +192,10 @@ bool Http2Transport::withdraw_request() {
   return flush() == Io::done;
 }
 
+// Jetty counts each frame of an upload that it has turned away toward a flood, and would end the connection
+// under the next request.
 bool Http2Transport::takes_requests() const {
+  if (stream_.sent_frames > 2 && (stream_.was_reset_by_peer || !stream_.is_confirmed)) return false;
   return nghttp2_session_check_request_allowed(session_.get()) != 0 && !wire_.is_worn() &&
          nghttp2_session_get_remote_settings(session_.get(), NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS) > 0;
 }

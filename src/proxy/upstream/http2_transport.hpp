@@ -56,6 +56,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
     Http2Answer answer;
     size_t owed_window = 0;  // for DATA that is still in text_
     size_t sent_bytes = 0;
+    size_t sent_frames = 0;
     bool is_sent = false;
     bool is_head_confirmed = false;
     bool is_confirmed = false;

@@ -17,10 +17,11 @@ constexpr Duration kAvoidAfterFailure = 2s;
 /// The news of a backlog is repeated within this, for as long as it lasts.
 constexpr Duration kBacklogNews = 250ms;
 constexpr size_t kMaxAttempts = 3;
-/// Each request over HTTP/2 brings a PING, and Jetty ends a connection at 128 of those in a second.
+/// Each request over HTTP/2 brings a PING, and Jetty ends a connection at 128 of those in a second. It also
+/// counts DATA that comes after its handler has ended, so a request with a body takes twice this.
 constexpr Duration kBetweenPings = 10ms;
 /// Connections that must stay open past kMaxRest would pile up at their server, burst after burst. So beyond
-/// this many they are used again, although a request may then cross that server's close.
+/// this many they are used again, if that server has left another open for kMaxRest longer.
 constexpr size_t kMostStale = 8;
 /// From a server's last look at an idle connection until its close.
 constexpr Duration kTimeToClose = 1ms;
@@ -55,9 +56,9 @@ Pool::Lease::~Lease() {
 
 // After a pass that is out of date the connection still rests, unused, so that the next one overlaps it.
 bool Pool::Lease::on_answer(Instant now, bool had_body) {
+  link_.had_body = had_body;
   if (pool_.protocol_ == Protocol::http2) return link_.stream->translates_to_http2();
   member_.body_reuse.on_alive(link_.opened, now);
-  link_.had_body = had_body;
   if (had_body && member_.body_reuse.count_body(now)) pool_.request_trial(member_.endpoint);
   return !had_body || member_.body_reuse.has_passed();
 }
@@ -141,8 +142,10 @@ Pool::Link Pool::take_resting(Member& member, Instant now) {
 
 Pool::Link Pool::take_resting_http2(Member& member, Instant now) const {
   for (size_t place = member.resting.size(); place-- > 0;) {
-    if (now < member.resting[place].link.taken + kBetweenPings && !is_mostly_used()) continue;
-    if (now >= member.resting[place].usable_until && place < kMostStale) continue;
+    const Resting& next = member.resting[place];
+    if (now < next.link.taken + (next.link.had_body ? 2 : 1) * kBetweenPings && !is_mostly_used()) continue;
+    if (now >= next.usable_until && (place < kMostStale || now - next.since + kMaxRest > member.longest_rest))
+      continue;
     Resting found = std::move(member.resting[place]);
     member.resting.erase(member.resting.begin() + static_cast<std::ptrdiff_t>(place));
     const auto& stream = found.link.stream;
@@ -231,6 +234,7 @@ void Pool::succeed(Pool& old) {
       if (member.endpoint != before.endpoint || protocol_ != old.protocol_) continue;
       member.keeps_connections = before.keeps_connections;
       member.body_reuse = before.body_reuse;
+      member.longest_rest = before.longest_rest;
       member.avoid_until = before.avoid_until;
     }
     before.is_retired = true;
@@ -263,14 +267,20 @@ void Pool::on_trial(const wire::BodyTrial& trial) {
 }
 
 void Pool::close_stale(Instant now) {
-  const auto is_spent = [now, has_room = !is_half_used()](const Resting& resting) {
-    const auto& stream = resting.link.stream;
-    return resting.usable_until <= now &&
-           (!has_room || stream.get_deleter().until() <= now || !stream->is_quiet());
-  };
+  const bool has_room = !is_half_used();
   for (Member& member : members_) {
     end_trial(member, now);
-    std::erase_if(member.resting, is_spent);
+    Duration shortest_close = Duration::max();
+    std::erase_if(member.resting, [&](const Resting& resting) {
+      const auto& stream = resting.link.stream;
+      if (now < resting.usable_until) return false;
+      if (!has_room || stream.get_deleter().until() <= now) return true;
+      const bool is_open = stream->is_quiet();
+      if (is_open) member.longest_rest = std::max(member.longest_rest, now - resting.since);
+      if (!is_open) shortest_close = std::min(shortest_close, now - resting.since);
+      return !is_open;
+    });
+    member.longest_rest = std::min(member.longest_rest, shortest_close);
   }
 }
 

@@ -155,6 +155,7 @@ class Pool {
     Resumption resumption;
     Instant owes_close_until;
     Instant avoid_until;
+    Duration longest_rest{};  // that it has been seen to allow
     std::shared_ptr<Load> load;
     std::deque<Resting> resting;  // the newest is last, and is taken first
   };
