@@ -330,7 +330,7 @@ Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
 std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, double draw) const {
   // A source that keeps connecting is spread by the sites already, and need not be led to the last permits.
   const Allowance::Service& service = terms(request.service);
-  if (!request.may_detour || is_hopeless(request, weight) ||
+  if (!request.may_detour || request.stays_home || is_hopeless(request, weight) ||
       weight >= std::max(kChurner, service.excess_from))
     return std::nullopt;
   if (request.spent > kLongWait - kDetourTime && service.healthy && !request.found_no_application)

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "admission/shard.hpp"
+#include "mesh/lane.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -88,13 +89,14 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
     const auto old = std::ranges::find(before, service.hash, &Service::hash);
     const auto set = [&](OwnLimit Service::* which, std::string_view kind, std::uint32_t whole) {
       OwnLimit& limit = service.*which;
-      limit.key = stable_hash(fmt::format("{} {} {}", declared.name, kind, whole));
+      limit.key = stable_hash(fmt::format("{} {}", declared.name, kind));
       limit.whole = static_cast<int>(whole);
       limit.home = static_cast<int>(std::max(part_of(whole, origin, self_), 1U));
       if (old != before.end() && ((*old).*which).key == limit.key) limit.division = ((*old).*which).division;
     };
     set(&Service::in_flight, "in flight", settings->second.max_in_flight);
     set(&Service::rate, "rate", settings->second.max_rps);
+    service.in_flight.outlasts_silence = mesh::kSessionTimeout;
   }
   max_connections_ = config.gateway.max_connections;
   max_flows_ = config.filter.flows;
@@ -247,18 +249,18 @@ double Supervisor::places_for(size_t service) const {
   return service < conditions_.places.size() ? conditions_.places[service] : HUGE_VAL;
 }
 
-// A silent sibling's part is free once its share of the cap has been inherited.
+// A silent sibling's part is free once its share of the cap has been inherited, but for what it still holds.
 void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function<int()>& held, int waiting,
                         Instant now) {
   std::vector<Division::Sibling> siblings;
   size_t place = 0;
   for (const auto& [id, peer] : peers_) {
-    if (limit.whole == 0 || peer.origin != origin_ || (!peer.is_heard(now) && share_.inherited() > 0))
-      continue;
+    if (limit.whole == 0 || peer.origin != origin_) continue;
     const auto claim = peer.report.claims().find(limit.key);
-    const bool is_known = peer.is_heard(now) && claim != peer.report.claims().end();
-    siblings.push_back({is_known ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns()))});
-    place += id < self_ ? 1 : 0;
+    const bool holds = peer.heard && now - *peer.heard < limit.outlasts_silence && claim != peer.report.claims().end();
+    const bool has_bequeathed = !peer.is_heard(now) && share_.inherited() > 0;
+    siblings.push_back({holds ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns())), has_bequeathed});
+    place += id < self_ && !has_bequeathed ? 1 : 0;
   }
   limit.portion = limit.division.update({limit.whole, limit.home, siblings, place}, part, held, waiting, now);
 }

@@ -104,6 +104,7 @@ class Supervisor {
     int whole = 0;
     int home = 0;
     Division division;
+    Duration outlasts_silence = 1s;  ///< For so long a silent sibling may go on holding its places.
     Portion portion;
   };
 

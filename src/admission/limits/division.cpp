@@ -7,8 +7,8 @@
 namespace seawall::admission {
 namespace {
 
-/// Longer than a report takes to be sent back by a sibling that is not silent.
-constexpr Duration kMemory = 3s;
+/// A sibling that has not sent a report back in this time is silent or deaf, and keeps to its even part.
+constexpr Duration kMemory = 1500ms;
 
 /// Raises the lowest of `parts` first, each up to its ceiling, until they add up to `whole`.
 void fill(std::vector<int>& parts, const std::vector<int>& ceilings, int whole) {
@@ -62,25 +62,32 @@ Portion Division::update(const Terms& terms, Counts::Part& part, const std::func
   std::vector<int> claims;  // They begin with what each holds, which nobody else can have.
   int unclaimed = terms.whole;
   int heard = terms.whole;
+  int held_by_absent = 0;
+  bool knows_all = true;
   for (const Sibling& sibling : terms.siblings) {
-    if (sibling.claim == nullptr) continue;
-    needs.push_back(bounded(sibling.claim->needed()));
-    claims.push_back(bounded(sibling.claim->held()));
-    unclaimed = std::max(unclaimed - bounded(sibling.claim->claimed()), 0);
-    heard = std::min(heard, claimed_since(sibling.has_heard));
+    const bool answers = sibling.claim != nullptr && now - sibling.has_heard <= kMemory;
+    knows_all &= answers || sibling.has_bequeathed;
+    const Report::Claim& claim = sibling.claim != nullptr ? *sibling.claim : Report::Claim::default_instance();
+    if (sibling.has_bequeathed) {
+      held_by_absent += bounded(claim.held());
+    } else {
+      needs.push_back(bounded(claim.needed()));
+      claims.push_back(bounded(claim.held()));
+    }
+    unclaimed = std::max(unclaimed - bounded(answers ? claim.claimed() : claim.held()), 0);
+    if (answers) heard = std::min(heard, claimed_since(sibling.has_heard));
   }
-  const bool knows_all = needs.size() == terms.siblings.size();
-  const int held_elsewhere = std::reduce(claims.begin(), claims.end());
-  needs.insert(needs.begin() + (knows_all ? static_cast<std::ptrdiff_t>(terms.place) : 0), need);
-  claims.insert(claims.begin() + (knows_all ? static_cast<std::ptrdiff_t>(terms.place) : 0), held());
+  const int held_elsewhere = std::reduce(claims.begin(), claims.end(), held_by_absent);
+  needs.insert(needs.begin() + static_cast<std::ptrdiff_t>(terms.place), need);
+  claims.insert(claims.begin() + static_cast<std::ptrdiff_t>(terms.place), held());
 
   int claimed = terms.home;
-  int attainable = terms.home;
+  const int attainable = std::min(knows_all ? terms.whole : terms.home, terms.whole - held_elsewhere);
   if (knows_all) {
-    const std::vector<int> fair = fair_parts(needs, terms.whole);
-    fill(claims, fair, terms.whole);
+    const int divided = std::max(terms.whole - held_by_absent, 0);
+    const std::vector<int> fair = fair_parts(needs, divided);
+    fill(claims, fair, divided);
     claimed = std::min(claims[terms.place], fair[terms.place]);
-    attainable = terms.whole - held_elsewhere;
   }
   const int usable = std::min({claimed, heard, unclaimed});
   part.usable = usable;

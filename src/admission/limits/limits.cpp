@@ -28,14 +28,16 @@ Limits::Row Limits::row(Limit limit, const Request& request, Instant now) const 
   const Counts::Gauge in_flight = Counts::in_flight_for(service);
   Counts::Service& own = counts_.services[service];
   const auto most_lasting = [&] { return std::max(kLastingShare * counts_.limit.own, 1.0); };
-  // A guest is better off at another host, unless this one's siblings can make room.
+  // A guest is better off at another host, unless this one's siblings can make room. Ports and descriptors
+  // run out only under requests that last, so only a partner waits for those.
   const auto of_service = [&](Row row, Portion Allowance::Service::* which) {
     if (!row.is_reached && counts_[Counts::kWaiting] == 0) return row;
     const Portion& portion = allowance_.terms(service).*which;
     const double most = portion.whole > 0 ? portion.whole : counts_[in_flight];
     // Places in flight may all turn over while a claim to more is on its way.
     const int turnover = limit == Limit::rate ? 0 : portion.whole;
-    row.longest_line = portion.spare + (request.guest && !request.exempt ? 0 : turnover + reserve_for(most));
+    const bool waits = request.exempt || (!request.guest && portion.whole > 0);
+    row.longest_line = portion.spare + (waits ? turnover + reserve_for(most) : 0);
     return row;
   };
 
@@ -96,9 +98,12 @@ double Limits::usable(const Counts::Part& part, Instant now) const {
 double Limits::places_for(const Request& request, Instant now) const {
   const double share = request.kind == Request::Kind::brief ? 1 : kLastingShare;
   const Allowance::Service& terms = allowance_.terms(request.service);
-  const double of_part = share * usable(counts_.services[request.service].in_flight, now);
+  if (terms.in_flight.whole == 0) return share * terms.places;
+  const Counts::Part& part = counts_.services[request.service].in_flight;
+  const double of_part = usable(part, now) - (1 - share) * part.home;
   const double of_origin = share * terms.in_flight.whole - terms.in_flight.held_elsewhere;
-  return std::min(share * terms.places, std::max(of_part, of_origin));
+  // What siblings hold is known late, so requests that last must leave room in each part too.
+  return std::min(share * terms.places, share < 1 ? std::min(of_part, of_origin) : std::max(of_part, of_origin));
 }
 
 // One service's frozen application must not come to hold the permits of all. Only a gateway's own permits can

@@ -455,6 +455,7 @@ admission::Request RequestAdmitter::describe(const proxy::Query& query, Instant 
           .found_no_application = query.found_no_application,
           .refused_by = query.refused_by ? std::optional(mesh::Address::from_number(*query.refused_by).node)
                                          : std::nullopt,
+          .stays_home = query.stays_home,
           .spent = behind + query.held + query.waited + (is_guest ? query.passage->spent_ms() : 0) * 1ms,
           .waited_for_turn = query.backlog.waited,
           .guest = is_guest ? std::optional<admission::Weight>(query.passage->weight()) : std::nullopt};

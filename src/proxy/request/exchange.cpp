@@ -218,6 +218,7 @@ Query Exchange::describe(Duration waited, bool found_no_application) {
           .may_last = request_.head().method == "GET",
           .found_no_application = found_no_application,
           .refused_by = refused_by_,
+          .stays_home = stays_home_,
           .waited = waited,
           .held = std::exchange(request_.held_for, {}),
           .backlog = history_.backlog,
@@ -382,8 +383,11 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   const bool lacked_room = trouble->refusal == Refusal::over_cap ||
                            trouble->refusal == Refusal::gateway_busy ||
                            trouble->refusal == Refusal::no_application;
-  if (lacked_room && !refused_by_ && !request_.is_long() && !is_guest() &&
+  // A guest may not wait for a place at its host, so after two hosts it waits for one at home.
+  const bool may_return = !refused_by_ || (trouble->refusal == Refusal::gateway_busy && !stays_home_);
+  if (lacked_room && may_return && !request_.is_long() && !is_guest() &&
       Clock::now() - asked_ < kEarlyRefusal) {
+    stays_home_ = refused_by_.has_value();
     refused_by_ = route.host;
     co_return co_await ask_again(false);
   }

@@ -91,7 +91,8 @@ class Exchange final : Relay::Policy {
   Reply& reply_;
   Instant asked_;
   bool held_back_ = false;
-  std::optional<std::uint64_t> refused_by_;  // the host of its first detour
+  std::optional<std::uint64_t> refused_by_;  // the host of its last detour
+  bool stays_home_ = false;
   SentFields sent_fields_;
   bool has_bad_key_ = false;
   bool is_last_hop_ = false;
