@@ -135,7 +135,8 @@ PlacementInputs ControllerEnd::inputs() const {
       .expired = losses_.expired(station_.roster(), node_.config().ledger.retention, Clock::now()),
       .new_ledger = secret_number() | 1,
       .absences = absences_.absences(),
-      .least_version = has_lost_rosters_ ? least_version_of(store_) : 0};
+      .least_version = has_lost_rosters_ ? least_version_of(store_) : 0,
+      .replaced_ms = store_.epoch().replaces_another() ? store_.epoch().founded_ms : 0};
   for (const auto& [ledger, reach] : ledgers_) {
     if (is_recent(reach, node_.config().ledger.retention)) inputs.ledgers.insert(ledger);
   }

@@ -37,6 +37,10 @@ class Placer {
     const Layout layout(current_);
     const bool is_first = current_.histories().empty();
     const bool lacks_past = take_predecessors() || (is_first && have_most_imports_failed(seats));
+    if (!is_first && current_.checked_for() < inputs_.replaced_ms) {
+      look_for_missed_terms(Seats(current_));
+      look_for_missed_terms(Seats(with_nodes_of(inputs_.wish, current_)));
+    }
     ByRange<History> histories;
     for (Range range = 0; range < kRangeCount; ++range) {
       histories[range] = is_first ? first_history() : layout.history(range);
@@ -46,7 +50,10 @@ class Placer {
     if (result_.stuck_ranges > 0) describe_stuck(is_first);
     // Until the first roster is stored, a mistake in the file can simply be mended.
     if (is_first && !result_.obstacle.empty()) return std::move(result_);
+    // A new version could hide the roster that an absent node has.
+    if (may_lack_terms_ && result_.stuck_ranges > 0) return std::move(result_);
 
+    next_.set_checked_for(std::max(current_.checked_for(), inputs_.replaced_ms));
     set_histories(next_, histories);
     name_former_voters();
     name_returns();
@@ -123,6 +130,26 @@ class Placer {
     return std::cmp_greater_equal(std::ranges::count_if(voters_, has_failed), seats.majority());
   }
 
+  /// A claim in a later term is known, with its roster, to nodes in a majority of seats. The controllers'
+  /// seat does not count, since their disks are what was lost.
+  void look_for_missed_terms(const Seats& seats) {
+    const auto is_gateway = [&](NodeId node) {
+      const auto lists = [node](const Roster& roster) {
+        return std::ranges::count(roster.controllers(), node.value, &Roster::Node::id) > 0;
+      };
+      return !lists(current_) && !lists(inputs_.wish);
+    };
+    const auto cannot_tell = [&](NodeId node) {
+      return !is_gateway(node) || !voters_.contains(node) ||
+             voters_[node].health->ledger() != current_.ledger();
+    };
+    if (seats.place(0, cannot_tell).size() < seats.majority()) return;
+    may_lack_terms_ = true;
+    for (const NodeId node : seats.nodes()) {
+      if (is_gateway(node) && !voters_.contains(node)) may_have_terms_.insert(node);
+    }
+  }
+
   /// The same nodes with a past that none of them knows.
   [[nodiscard]] History history_of_lost(const History& history) const {
     const std::vector<NodeId> nodes = history.nodes();
@@ -173,7 +200,7 @@ class Placer {
 
     Witnesses witnesses;
     std::set<NodeId> heard;
-    std::set<NodeId> unheard;
+    std::set<NodeId> unheard = may_have_terms_;
     for (const NodeId node : history.nodes()) {
       const auto voter = voters_.find(node);
       (voter == voters_.end() ? unheard : heard).insert(node);
@@ -186,8 +213,8 @@ class Placer {
     }
     History extended = history;
     extended.terms.push_back(wanted);
-    const bool may_be_known =
-        extended.past_is_known_to(witnesses) && !has_lost_a_quorum(history, witnesses, Loss::certain);
+    const bool may_be_known = !may_lack_terms_ && extended.past_is_known_to(witnesses) &&
+                              !has_lost_a_quorum(history, witnesses, Loss::certain);
     const bool is_known = may_be_known && !has_lost_a_quorum(history, witnesses, Loss::possible);
     const bool differs = wanted.members != history.open().members || wanted.quorum != history.open().quorum;
     if (has_quorum && is_known) {
@@ -256,7 +283,7 @@ class Placer {
   }
 
   [[nodiscard]] std::string name_of(NodeId node) const {
-    const std::string name = name_in(next_, node);
+    const std::string name = name_in(inputs_.wish, node);
     return name.empty() ? name_in(current_, node) : name;
   }
 
@@ -295,6 +322,8 @@ class Placer {
   std::uint64_t last_version_;
   std::map<NodeId, Voter> voters_;
   std::set<NodeId> awaited_;
+  std::set<NodeId> may_have_terms_;  ///< Absent gateways that may know of terms which the roster lacks.
+  bool may_lack_terms_ = false;
   bool is_loss_certain_ = false;
   Roster next_;
   Placement result_;

@@ -46,6 +46,8 @@ struct PlacementInputs {
   /// Where the versions go on, unless the next roster is the first or leaves a range stuck. Those may have
   /// been made without hearing of the true one, which must then outrank them.
   std::uint64_t least_version = 0;
+  /// The store's founding if it replaces another, whose last rosters it may lack. Otherwise 0.
+  std::uint64_t replaced_ms = 0;
 };
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs);
