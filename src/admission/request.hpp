@@ -40,7 +40,7 @@ struct Request {
   bool may_detour = false;
   bool found_no_application = false;  ///< It had a permit, but no connection could be made.
   std::optional<NodeId> refused_by;   ///< The host of its last detour.
-  bool stays_home = false;  ///< That was its second.
+  bool stays_home = false;            ///< That was its second.
   Duration spent{};                   ///< Of its client's patience, before it was screened here.
   Duration waited_for_turn{};  ///< It counts as `spent`, but leaves time for a detour if there is room.
   /// For a request of another gateway's client: the weight that it has there.

@@ -319,7 +319,9 @@ bool Shard::may_leave(const Request& request, Weight weight, Instant now) const 
 }
 
 Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
-  if (is_excess(waiter.request, waiter.weight))
+  // A light one that waits alone makes nobody late, and its permit may take a whole second to cool.
+  const bool is_alone = waiter.weight < kHeavy && counts_[Counts::kWaiting] == 1;
+  if (is_excess(waiter.request, waiter.weight) && !is_alone)
     return std::min(waiter.deadline, waiter.since + (waiter.weight < kHeavy ? kLightWait : kShortWait));
   const Instant leaves = std::min(waiter.deadline - kDetourTime - kTickPeriod, waiter.since + kShortWait);
   const bool can_leave = now < waiter.deadline - kDetourTime && find_detour(waiter.request, waiter.weight, 0);

@@ -257,9 +257,11 @@ void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function
   for (const auto& [id, peer] : peers_) {
     if (limit.whole == 0 || peer.origin != origin_) continue;
     const auto claim = peer.report.claims().find(limit.key);
-    const bool holds = peer.heard && now - *peer.heard < limit.outlasts_silence && claim != peer.report.claims().end();
+    const bool holds =
+        peer.heard && now - *peer.heard < limit.outlasts_silence && claim != peer.report.claims().end();
     const bool has_bequeathed = !peer.is_heard(now) && share_.inherited() > 0;
-    siblings.push_back({holds ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns())), has_bequeathed});
+    siblings.push_back(
+        {holds ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns())), has_bequeathed});
     place += id < self_ && !has_bequeathed ? 1 : 0;
   }
   limit.portion = limit.division.update({limit.whole, limit.home, siblings, place}, part, held, waiting, now);

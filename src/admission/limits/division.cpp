@@ -8,7 +8,7 @@ namespace seawall::admission {
 namespace {
 
 /// A sibling that has not sent a report back in this time is silent or deaf, and keeps to its even part.
-constexpr Duration kMemory = 1500ms;
+constexpr Duration kMemory = 3s;
 
 /// Raises the lowest of `parts` first, each up to its ceiling, until they add up to `whole`.
 void fill(std::vector<int>& parts, const std::vector<int>& ceilings, int whole) {
@@ -67,7 +67,8 @@ Portion Division::update(const Terms& terms, Counts::Part& part, const std::func
   for (const Sibling& sibling : terms.siblings) {
     const bool answers = sibling.claim != nullptr && now - sibling.has_heard <= kMemory;
     knows_all &= answers || sibling.has_bequeathed;
-    const Report::Claim& claim = sibling.claim != nullptr ? *sibling.claim : Report::Claim::default_instance();
+    const Report::Claim& claim =
+        sibling.claim != nullptr ? *sibling.claim : Report::Claim::default_instance();
     if (sibling.has_bequeathed) {
       held_by_absent += bounded(claim.held());
     } else {

@@ -17,15 +17,17 @@ namespace seawall::admission {
 class Division {
  public:
   struct Sibling {
-    const Report::Claim* claim = nullptr;  ///< Null if it does not divide this limit, or holds nothing any more.
-    Instant has_heard;                     ///< This gateway's report of that time.
+    const Report::Claim* claim =
+        nullptr;                  ///< Null if it does not divide this limit, or holds nothing any more.
+    Instant has_heard;            ///< This gateway's report of that time.
     bool has_bequeathed = false;  ///< It is silent, and its share of the cap has been inherited.
   };
   struct Terms {
     int whole = 0;  ///< 0 for no limit.
     int home = 0;   ///< The even part, to which it keeps while any sibling does not answer.
     std::span<const Sibling> siblings;
-    size_t place = 0;  ///< This gateway's among those that have not bequeathed, in an order on which all agree.
+    size_t place =
+        0;  ///< This gateway's among those that have not bequeathed, in an order on which all agree.
   };
 
   /// Tells the shards their part. `held` counts the places that they hold at the moment.

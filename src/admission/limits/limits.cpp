@@ -103,7 +103,8 @@ double Limits::places_for(const Request& request, Instant now) const {
   const double of_part = usable(part, now) - (1 - share) * part.home;
   const double of_origin = share * terms.in_flight.whole - terms.in_flight.held_elsewhere;
   // What siblings hold is known late, so requests that last must leave room in each part too.
-  return std::min(share * terms.places, share < 1 ? std::min(of_part, of_origin) : std::max(of_part, of_origin));
+  return std::min(share * terms.places,
+                  share < 1 ? std::min(of_part, of_origin) : std::max(of_part, of_origin));
 }
 
 // One service's frozen application must not come to hold the permits of all. Only a gateway's own permits can

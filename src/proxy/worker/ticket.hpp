@@ -31,7 +31,7 @@ struct Query {
   bool is_asked_again = false;        ///< After an earlier verdict of this gateway's.
   bool found_no_application = false;  ///< So it can only go elsewhere.
   std::optional<std::uint64_t> refused_by;  ///< The host of a detour that it has come back from.
-  bool stays_home = false;  ///< That was its second.
+  bool stays_home = false;                  ///< That was its second.
   Duration waited{};                        ///< For an earlier verdict of this gateway's.
   Duration held{};                          ///< By a hand-over. Later it is a part of `waited`.
   Backlog backlog{};
