@@ -123,6 +123,15 @@ bool Stream::is_quiet() {
   return try_receive() == Io::blocked;
 }
 
+Task<bool> Stream::break_off(Duration patience) {
+  if (!tls_) co_return true;
+  const Instant deadline = Clock::now() + patience;
+  while (tls_->break_off() == Io::blocked) {
+    if (!co_await fiber().wait(deadline)) co_return false;
+  }
+  co_return co_await await_delivery(patience);
+}
+
 void Stream::finish_sending() {
   if (tls_) tls_->finish_sending();
   transport_->shutdown();

@@ -68,6 +68,9 @@ class Stream {
   bool is_quiet();
   /// Tells the peer that what it has been sent is complete.
   void finish_sending();
+  /// Tells it that it is not, before a reset: some TLS libraries report that as an orderly end. False if the
+  /// peer does not take the alert in time.
+  Task<bool> break_off(Duration patience);
   /// Resets the connection now, and drops its input. From here on it behaves as if the peer had.
   void abort();
   /// Whether the peer has closed or half-closed, though what it sent before may still be unread.

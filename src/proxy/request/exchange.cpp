@@ -306,8 +306,8 @@ Task<Next> Exchange::forward() {
     relay_ = nullptr;
     status_ = relay.outcome().status;  // unless it is 0, the lease may have given its connection back
     note_result(relay.outcome(), trouble);
-    if (trouble && ticket_ && relay.upload_was_cut() && !relay.may_have_run_in_part())
-      ticket_->leave_key_unused(status_);
+    const bool is_broken_off = trouble && relay.upload_was_cut() && co_await relay.break_off();
+    if (is_broken_off && ticket_ && !relay.may_have_run_in_part()) ticket_->leave_key_unused(status_);
     is_delivered = trouble && relay.delivered_request();
   }
   if (status_ != 0 || !trouble || trouble->refusal) lease->count_outcome(!result_.is_success());

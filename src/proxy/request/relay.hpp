@@ -68,6 +68,7 @@ class Relay {
   }
   /// Whether the client broke its request off, or let it stall, before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
+  Task<bool> break_off() { return call_.break_off(); }
   /// Whether the application may have acted on the request without having all of it.
   [[nodiscard]] bool may_have_run_in_part() const { return call_.has_sent_message(); }
   [[nodiscard]] Outcome outcome() const { return call_.outcome(); }

@@ -113,6 +113,12 @@ Io TlsLayer::send(std::string_view& bytes) {
   return Io::done;
 }
 
+Io TlsLayer::break_off() {
+  if (records_) records_->break_off();
+  finish_sending();
+  return flush();
+}
+
 void TlsLayer::finish_sending() {
   std::string alert;
   if (records_) records_->close(alert);

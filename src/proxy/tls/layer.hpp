@@ -23,6 +23,8 @@ class TlsLayer {
   Io receive(std::string& data);
   Io send(std::string_view& bytes);
   void finish_sending();
+  /// Sends a fatal alert. Call it again after `blocked`.
+  Io break_off();
 
   /// See Records::is_worn().
   [[nodiscard]] bool is_worn() const { return records_ && records_->is_worn(); }

@@ -55,6 +55,8 @@ class Records {
   [[nodiscard]] bool send(std::string_view data, std::string& out);
   /// Appends close_notify, or the alert that says why reading failed. Only the first call counts.
   void close(std::string& out);
+  /// Makes close() send a fatal alert.
+  void break_off() { fail(Alert::internal_error); }
   /// One record of any kind, with no check of what it says.
   void seal(Content type, std::string_view content, std::string& out);
   /// One whole record, whose content it appends to `data`. Nothing, and no content, if reading has failed.
@@ -71,6 +73,7 @@ class Records {
     record_overflow = 22,
     illegal_parameter = 47,
     decode_error = 50,
+    internal_error = 80,
     user_canceled = 90,
     no_renegotiation = 100,
   };

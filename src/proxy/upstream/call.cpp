@@ -394,6 +394,11 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
   }
 }
 
+Task<bool> Call::break_off() {
+  if (sent_whole_ || final_status_ >= 300 || application_.translates_to_http2()) co_return true;
+  co_return co_await application_.break_off(kStall);
+}
+
 Task<> Call::finish_upload() {
   Instant moved = Clock::now();
   while (true) {

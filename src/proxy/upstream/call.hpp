@@ -37,6 +37,8 @@ class Call {
   [[nodiscard]] bool is_uploading() const { return is_uploading_; }
   /// For an application that has answered and reads on. Ends once the request is delivered, or never will be.
   Task<> finish_upload();
+  /// For an upload that was cut. False if its application may take the part that it has for the whole.
+  Task<bool> break_off();
   /// Whether the application's host has acknowledged the request's last byte.
   bool is_delivered();
   /// Whether that host has acknowledged any of it.
