@@ -9,7 +9,6 @@
 | Keys | A retry runs again if every disk is lost and the operator [founds the mesh as a new one](decisions/ledger/founding.md) from an early snapshot of their own files |
 | Keys | A retry runs again if containers or virtual machines that make a majority are restored together, if a lone gateway is restored with every node that knew of its later keys, or if an upgrade from before 0.3.0 both replaces `ledger.key` and adds another mesh's disk |
 | Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bugs/ledger/chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
-| Keys | A retry runs again if its gateway cannot reach the voters for a whole retention while the request runs, or after `not-run` if a clone of that gateway's disk has taken its address |
 | Keys | A claim that was already sent when the links failed can get `key_held` without a majority's word. A lost key's name is lost if a voter's disk fills while it is down |
 | Restarts | A shard parses a changed CA file on its loop. A profile that is damaged while a restart waits still ends the successor |
 | Rules | Every withheld response writes a warning, without a limit. A rule may name a service that does not exist |

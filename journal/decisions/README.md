@@ -46,6 +46,7 @@ Each decision is current unless it is marked as superseded.
 - [Remembering unconfirmed requests across a reboot](admission/unconfirmed-requests-across-a-reboot.md)
 - [What a client can make a gateway hold](admission/what-a-client-can-hold.md)
 - [Who is refused under excess demand](admission/who-is-refused-under-excess.md)
+- [One table of limits, with one ranking](admission/one-table-of-limits.md)
 
 ## The gateway's proxy
 

@@ -5,7 +5,6 @@ import os
 import threading
 from pathlib import Path
 
-import pytest
 from test_lagging_clients import is_ponged, serve_websocket
 from test_open_connections import WEBSOCKET
 
@@ -13,7 +12,6 @@ from rig.application import pay
 from rig.certificates import certificate
 from rig.client import request_bytes
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import background, megabytes, require, sh, until
 
 

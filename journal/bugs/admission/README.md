@@ -3,6 +3,8 @@
 Two causes recur. A request stopped counting against the cap while an application could still read it, or one source could take all of some resource that had no limit by source.
 
 - [An honest merchant was banned for 409s](ban-for-conflicts.md)
+- [Neither removing a ban nor listing a partner ended it](bans-that-could-not-be-lifted.md)
+- [The baseline was lost when all gateways restarted](baseline-is-lost-when-all-gateways-restart.md)
 - [A late restart broke the cap if the gateway's disk had been full](cap-after-a-full-disk.md)
 - [A late or second restart beside a frozen process broke the cap](cap-after-a-late-restart.md)
 - [A partition from the application broke the cap](cap-after-partition.md)
@@ -15,6 +17,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Event streams that their clients had closed kept their places for an hour](closed-streams-keep-places.md)
 - [Other nodes' copies of the unread count lagged](copies-of-the-count-lag.md)
 - [A crash beside a server that is off shrank the cap](crash-beside-a-server-that-is-off.md)
+- [A crash of the heir, or restarts of its witnesses, ended an inheritance](crash-ends-an-inheritance.md)
 - [A gateway asks for clients before its shards know that the application is healthy](door-opens-before-the-shards-know.md)
 - [Downloads of xz and bzip2 files held up every payment](downloads-hold-up-payments.md)
 - [Eviction reset a small merchant's uploads and answers](eviction-resets-honest-transfers.md)
@@ -27,9 +30,10 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [The cap broke when a frozen server with half-sent requests left DNS](half-sent-requests-leave-with-their-server.md)
 - [Idle bots shut clean clients out](idle-bots-and-a-rise.md)
 - [An idle mesh banned honest merchants](idle-mesh-bans-honest-merchants.md)
-- [Idle services took a busy one's requests in flight](idle-services-hold-descriptors.md)
+- [Idle services kept a busy one's descriptors](idle-services-hold-descriptors.md)
 - [Idle gRPC streams were refused on an idle mesh](idle-stream-counts-as-an-upload.md)
 - [Limits that are parts of the cap followed one gateway's own share](limits-follow-the-own-share.md)
+- [A request that waited alone was refused just before its permit came free](lone-waiter-refused-early.md)
 - [Permits stay held while any server is off (open)](margins-beside-a-server-that-is-off.md)
 - [`max_in_flight` did not hold](max-in-flight-exceeded.md)
 - [A merchant that never retried was banned when the mesh was full](merchant-banned-when-full.md)
@@ -46,8 +50,9 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [One address's slow uploads had others refused](one-source-uploads-hold-the-cap.md)
 - [A partner was evicted first](partner-evicted-first.md)
 - [Partners had no priority at a service's or a route's limit](partners-at-a-services-limit.md)
-- [A passthrough service cannot use 95% of its cap (open)](passthrough-leaves-cap-unused.md)
+- [A passthrough service could not use 95% of its cap](passthrough-leaves-cap-unused.md)
 - [A gateway that had been paused refused newcomers for 5 s](pause-shuts-the-door.md)
+- [After a reboot beside a server that is off, a gateway lent nothing and used 88% of its share](reboot-beside-a-server-that-is-off-wastes-the-share.md)
 - [A gateway that rebooted while a server was off never lent its share](rebooted-gateway-never-lends.md)
 - [After an outage, full cores leave the cap unused and make refusals late (open)](recovery-on-full-cores.md)
 - [A ban that the operator had removed still reset its address](removed-ban-lasts.md)
@@ -56,7 +61,9 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Replays shut the door of an idle origin](replays-shut-the-door.md)
 - [A site that restarted during an overload reset partners for up to 10 s](restarted-site-forgets-partners.md)
 - [`max_rps` passed twice its value, and `max_in_flight` several times its value](service-limits-are-exceeded.md)
+- [A service's limits passed too much, refused too early, and ranked nobody](service-limits-too-high-and-too-low.md)
 - [A shared address was refused by a gateway with sockets to spare (lessened, still open)](shared-address-refused-near-the-limit.md)
 - [A slow route can be refused below 1/(1+T) of the cap (open beside another service)](slow-route-refused-early.md)
+- [Streams waited for ports that would not come free](streams-wait-for-ports.md)
 - [Stuck handlers, or long-polls by POST, took every permit](stuck-handlers-keep-permits.md)
 - [A merchant's unread downloads got its payments refused](unread-downloads-refuse-payments.md)

@@ -4,6 +4,7 @@ A deadline took a slow client for a dead one, or news of an old connection was a
 
 - [Answers were sent into a dead end](answers-sent-into-a-dead-end.md)
 - [A site that missed a gateway's start reset its healthy connections](cut-off-site-resets-the-living.md)
+- [Clients waited 30 s for their reset when a gateway died in a hand-over](dead-successor-leaves-clients-waiting.md)
 - [A test of resets failed once in 300 runs](delayed-ack-resets-early.md)
 - [Downloads that share a slow line were reset](downloads-share-a-slow-line.md)
 - [An upload that was accepted early lost its tail](early-answer-upload-reset.md)
@@ -38,3 +39,4 @@ A deadline took a slow client for a dead one, or news of an old connection was a
 - [A site that missed a new gateway hung the connections that moved to it](stale-site-hangs-moved-connections.md)
 - [Waiting IPv6 clients hung when their site died and the nearest had only IPv4](stand-in-lacks-the-family.md)
 - [A steady reader was reset as stalled](steady-reader-reset.md)
+- [A client that only waited got no reset after a power cut](waiting-client-is-forgotten-in-a-power-cut.md)

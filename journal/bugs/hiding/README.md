@@ -2,21 +2,25 @@
 
 These fall on two sides. An address passed in an encoding that was not searched, or the search damaged or held up a harmless response.
 
+- [One address made every payment late by abandoning keyed exports](abandoned-exports-are-free.md)
 - [An address after a digit and a dot leaked](address-after-digit-and-dot.md)
-- [An origin's address left in archives](address-in-an-archive.md) (partly superseded)
+- [An origin's address left in archives](address-in-an-archive.md)
 - [An address passed in base64](address-in-base64.md)
 - [An origin's address left in xz and bzip2 files](address-in-xz-or-bzip2.md)
-- [An archive that was streamed in gRPC messages carried an address out](archive-in-grpc-messages.md)
-- [An address in an archive could be read in ranges](archive-read-in-ranges.md) (partly superseded)
-- [An address left in archives that lay within other forms](archives-within-other-forms.md) (partly superseded)
+- [An archive passed behind one that was cut short](archive-behind-a-cut-one.md)
+- [An archive passed in a stream of gRPC messages](archive-in-grpc-messages.md)
+- [An address in an archive could be read in ranges](archive-read-in-ranges.md)
+- [An address left in archives that lay within other forms](archives-within-other-forms.md)
 - [A small gRPC answer took 1.3 GB](base64-message-fills-memory.md)
 - [An address passed in base64 as XML, HTML and YAML write it](base64-with-entities.md)
 - [A neighbouring byte in CBOR, Avro, Thrift or MessagePack let an address out, or was overwritten](binary-lengths-read-as-digits.md)
 - [Decoders' windows were not counted](br-streams-fill-memory.md)
+- [A byte beside a string let an address out, or was overwritten](byte-beside-a-string.md)
 - [The search of archives cut clean downloads](clean-archives-are-cut.md)
+- [A WebSocket's close code hid an address](close-code-as-a-digit.md)
 - [An address passed in the reason for closing a WebSocket](close-code-reads-as-a-digit.md)
 - [Some coded bodies passed unsearched](coded-bodies-pass-unsearched.md)
-- [Ranges leaked addresses, and did not fit their bodies](coded-range-is-withheld.md) (partly superseded)
+- [Ranges leaked addresses, and did not fit their bodies](coded-range-is-withheld.md)
 - [Compressed bytes were masked as text](compressed-bytes-masked.md)
 - [Compressed gRPC messages were searched in one step](compressed-messages-in-one-step.md)
 - [A WebSocket's control frames waited behind a fragment](control-frame-waits.md)
@@ -26,11 +30,12 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [Masking broke the framing of Connect and gRPC-Web JSON](framed-json-loses-its-lengths.md)
 - [A gRPC message that ended in an id waited for the next](grpc-message-held-back.md)
 - [A message of a grpc-web-text stream waited for the next](grpc-web-text-waits.md)
-- [A guessed edge let an address out, or spoiled a similar one](guessed-edges-leak.md) (partly superseded)
+- [A guessed edge let an address out, or spoiled a similar one](guessed-edges-leak.md)
 - [An address that came after the start was never hidden](inner-address-after-start.md)
 - [IPv6 with escaped colons leaked](ipv6-escaped-colons.md)
 - [Beside an application at ::1, tokens with 0--1 were rewritten](ipv6-loopback-damages-tokens.md)
 - [A late address cut a long compressed answer](late-address-cuts-coded-answer.md)
+- [An address passed under layers of base64 and UTF-16](layers-of-base64.md)
 - [A long Host multiplied an answer](long-host-multiplies-answer.md)
 - [A site that peered from its loopback sent the gateways' addresses to its provider](loopback-session-lifts-the-backhaul-guard.md)
 - [A widened range left uncut](loose-range-leaves-uncut.md)
@@ -43,14 +48,16 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [An address left in a PDF's octal escapes](octal-escapes-in-a-pdf.md)
 - [`X-Original-Format` did not reach the application](original-format-field-is-removed.md)
 - [One gateway showed another's inner address](other-gateways-inner-address.md)
-- [A list's page was cut as if its rows were bytes](page-is-cut-as-bytes.md) (partly superseded)
+- [A list's page was cut as if its rows were bytes](page-is-cut-as-bytes.md)
 - [A compressed 206 that was no range of bytes got 502](paged-206-is-withheld.md)
 - [An address passed in a PDF's Unicode string](pdf-octal-escapes.md)
+- [An address passed in a PDF's octal escapes](pdf-octal-strings.md)
 - [Protobuf's tags and lengths were read as digits](protobuf-neighbour-bytes.md)
 - [A random id cost a payment its response](random-id-is-taken-for-an-archive.md)
-- [A range of a protocol buffer showed what the whole body hid](range-of-protobuf.md) (partly superseded)
+- [A range of a protocol buffer showed what the whole body hid](range-of-protobuf.md)
 - [An address left in rare forms of LZMA](rare-forms-of-lzma.md)
 - [Some spellings of IPv6 passed](rarer-ipv6-spellings.md)
+- [After a restart, a gateway answered a recorded handshake](recorded-hello-is-answered.md)
 - [A stream showed the address of an application that had been taken out](removed-application-is-unhidden.md)
 - [A few hundred small requests took a gateway out](repeated-archive-takes-a-gateway-out.md)
 - [Answers from the ledger were not searched](replays-are-not-searched.md)
@@ -65,8 +72,8 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [Dates and references were masked](timestamps-and-references-masked.md)
 - [UTF-16 was searched only under text types](utf16-not-searched.md)
 - [Adding to `varying_headers` withheld earlier answers](varying-headers-withhold-answers.md)
-- [The widened range failed at real servers](widened-range-fails-at-real-servers.md) (partly superseded)
+- [The widened range failed at real servers](widened-range-fails-at-real-servers.md)
 - [No answer could be supplied for a withheld response](withheld-response-cannot-be-replaced.md)
 - [A payment whose response was withheld lost its outcome](withheld-response-is-lost.md)
 - [A cut attachment kept the next entries of a ZIP from being searched](zip-behind-a-cut-attachment.md)
-- [A ZIP of p7zip that was encrypted or used Deflate64 passed unsearched](zip-of-p7zip.md)
+- [An encrypted ZIP of p7zip passed](zip-of-p7zip.md)

@@ -9,10 +9,11 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [The controller waived the promise by itself](automatic-waiver.md)
 - [Repeats of large answers aborted the gateways](big-replays-crash-voters.md)
 - [Blank keepers vouched for a snapshot](blank-keepers-vouch-for-a-snapshot.md)
+- [A retry ran again without the names of its first certificate](certificates-keys-cannot-be-found.md)
 - [A chain of redirects advised a new key after it had paid](chain-advises-a-new-key.md)
-- [A chain of redirects that crosses a change of account gets 422](chain-crosses-a-change-of-account.md) (partly superseded)
+- [A chain of redirects that crosses a change of account gets 422](chain-crosses-a-change-of-account.md)
 - [A chain of redirects that led back ran twice once its first answer had expired](chain-runs-twice-as-it-expires.md)
-- [A changed retry of a redirected request ran again](changed-retry-follows-a-redirect.md) (partly superseded)
+- [A changed retry of a redirected request ran again](changed-retry-follows-a-redirect.md)
 - [Adding or removing `client_ca` forgot every key](client-ca-forgets-keys.md)
 - [A fresh copy of an export from just before a loss freed a charged key](copied-export-frees-charged-key.md)
 - [A cut-off gateway refused a request whose key it could not free](cut-off-gateway-refuses-amid-a-claim.md)
@@ -20,7 +21,8 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One bad bit made the last copy of the ledger discard itself](damage-after-shrinking.md)
 - [One damaged answer stopped a lone gateway](damaged-answer-stops-lone-gateway.md)
 - [One bad bit in a node's cached roster reached the whole mesh](damaged-roster-is-believed.md)
-- [A payment that ran before a declining status ran again](declining-statuses.md) (partly superseded)
+- [A payment that ran before a declining status ran again](declining-statuses.md)
+- [A retry ran again after DNS moved its host away from a default service](dns-move-misses-its-keys.md)
 - [A gateway without answers refused keys at each change of voters](doubt-at-each-change-of-voters.md)
 - [A draining gateway would not vote, even to make a majority](draining-gateway-gives-up-vote.md)
 - [A snapshot passed for the true disk after a start on an empty one](empty-disk-erases-the-evidence.md)
@@ -34,7 +36,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One service's export freed another's requests](export-stands-for-two-services.md)
 - [Damaged stores of 0.1.0 were imported as if they had no keys](failed-imports-forget-keys.md)
 - [The follower of a redirect that was not stored was told to use a new key](follower-of-an-unstored-redirect-gets-422.md)
-- [The retry of a paid request was told to use a new key](follower-told-to-use-a-new-key.md) (partly superseded)
+- [The retry of a paid request was told to use a new key](follower-told-to-use-a-new-key.md)
 - [A `force-change` that the manual called safe charged twice](force-change-hides-a-second-obstacle.md)
 - [`force-keys` gave up keys that gateways could still find](force-keys-gives-up-too-much.md)
 - [A `former_` line could go too soon after a move or an upgrade](former-line-goes-too-soon.md)
@@ -44,7 +46,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A full disk erased the names of lost keys](full-disk-erases-notes.md)
 - [A full ledger disk never recovered](full-disk-never-recovers.md)
 - [A retry ran again under other `key_headers`](key-headers-change-unseen.md)
-- [A `ledger.key` that was replaced during the upgrade ran every paid key again](key-replaced-in-the-upgrade.md) (partly superseded)
+- [A `ledger.key` that was replaced during the upgrade ran every paid key again](key-replaced-in-the-upgrade.md)
 - [Putting a header first in `key_headers` forgot the keys](key-settings-forget-payments.md)
 - [The repeat of a request whose answer was over 1 MiB gets 409](large-answer-is-not-replayed.md)
 - [A repeat's large 409 or 5xx marked its key done](large-error-marks-repeat-done.md)
@@ -58,7 +60,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A rate limiter's 429 to a repeat hid a lost outcome](limited-repeat-hides-a-lost-outcome.md)
 - [`ledger lost` left out keys while returning gateways copied](list-omits-keys-while-voters-copy.md)
 - [Clients that resolved a `Location` otherwise than libcurl got 422](location-is-resolved-otherwise.md)
-- [A lone gateway on a snapshot of its disk ran keys twice](lone-gateway-on-a-snapshot.md) (partly superseded)
+- [A lone gateway on a snapshot of its disk ran keys twice](lone-gateway-on-a-snapshot.md)
 - [Replacing the only gateway in one edit stops keyed requests](lone-gateway-replaced-in-one-edit.md)
 - [Responses between 32 KiB and 1 MiB were thrown away](long-answers-are-rationed.md)
 - [A look-alike stood for the last success, and a charged key was freed](look-alike-stands-for-the-last-success.md)
@@ -80,6 +82,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A keyed PUT could not follow a 301 or 302](put-cannot-follow-a-302.md)
 - [With quoted keys, a true export freed nothing](quoted-keys-date-no-export.md)
 - [A key raced from three origins was refused at all three](raced-key-all-refused.md)
+- [With two voters stopped, refusals came late](ranges-without-a-majority-hold-others-up.md)
 - [Under a `former_` line the recipe freed everything](recipe-fails-under-former-name.md)
 - [The recipe freed charged payments that were lost under 0.1.0](recipe-frees-keys-of-old-release.md)
 - [The recipe for lost outcomes freed charged payments whose keys it misread](recipe-misreads-exports.md)
@@ -105,11 +108,12 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [`resolve` changed bytes that are not UTF-8](resolve-mangles-bytes.md)
 - [`resolve` replaced a stored success at a voter that had yet to copy it](resolve-replaces-an-uncopied-success.md)
 - [`resolve done` exited 0 and changed nothing](resolve-says-yes-and-does-nothing.md)
-- [A client that had paid behind a redirect, and started again, was told to use a new key](restart-behind-a-redirect-gets-422.md) (partly superseded)
+- [A client that had paid behind a redirect, and started again, was told to use a new key](restart-behind-a-redirect-gets-422.md)
 - [With one controller down, restarting a second ended the store](restart-removes-own-vote.md)
 - [A gateway brought back the roster of a lost store](roster-without-term.md)
 - [A key expired while its request was still running](running-key-expires.md)
 - [A running payment was called lost](running-payment-called-lost.md)
+- [A moved host's keys were dropped while they were running or recent](scope-expires-before-its-keys.md)
 - [A gateway that was cut off chose its scopes from an old record](scopes-from-a-stale-record.md)
 - [The manual's script freed an equal key of another service](script-ignores-the-service.md)
 - [A second new name was not claimed in its old scope](second-name-is-only-looked-up.md)

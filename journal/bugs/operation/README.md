@@ -42,8 +42,10 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [A gateway that was removed before it was stopped refused requests and stranded keys](removed-gateway-is-cut-off.md)
 - [A restart reset every WebSocket and passthrough link beyond the 14,952nd](restart-drops-sockets-past-a-budget.md)
 - [`seawall restart` ended a healthy node whose successor could not start](restart-onto-what-cannot-start.md)
+- [A restart skipped its check of the profile while the gateway lacked anything](restart-skips-the-profile-check.md)
 - [A restart took out a node that served well on a slow or hung disk](restart-waits-for-a-slow-disk.md)
 - [A restart that renamed a service reset its connections](restart-with-a-rename-resets.md)
+- [After a rebuild with new profiles, restored rules on accounts match nobody](restored-accounts-pass-with-new-profiles.md)
 - [`systemctl kill -s USR2` or `-s HUP` ended a daemon's children](signals-to-the-whole-unit.md)
 - [A gateway stopped serving when nothing read its log](stalled-log-stops-a-gateway.md)
 - [`status` believed a controller that was cut off](status-believes-cut-off-controller.md)

@@ -42,11 +42,13 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [Every gRPC error was taken for a success](grpc-errors-taken-for-success.md)
 - [A detoured answer was cut after 5 s of silence if its client had half-closed](half-close-cuts-a-detoured-answer.md)
 - [A keyed gRPC call without a client is cancelled at 1 MiB, and counts as answered](half-done-call-counts-as-answered.md)
+- [One source could hold memory in unfinished heads, and behind gaps](heads-and-gaps-hold-memory.md)
 - [The health check's search for a `Host` shut working origins](health-check-loses-its-host.md)
 - [An application that forces HTTPS always passed its health check](health-check-redirected-to-https.md)
 - [A slow compressed answer got 504, but only on a detour](held-answer-times-out-on-a-detour.md)
 - [A restart reset a busy HTTP/2 connection](hold-blocked-the-streams-it-waited-for.md)
 - [A half-closed link, or a client that read nothing, held a restart for 11 minutes](idle-clients-hold-up-restart.md)
+- [A burst crossed the idle close of an HTTP/2 server that sends no GOAWAY](idle-close-without-goaway.md)
 - [A keyed gRPC call is cancelled 75 s after its client gives up](keyed-call-is-cancelled-behind-its-client.md)
 - [A killed worker's clients read end-of-file](killed-worker-ends-in-order.md)
 - [WebSockets and links whose clients were behind, or out of hearing, were reset](lagging-links-taken-for-idle.md)
@@ -72,6 +74,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [One client's rejected uploads made others' payments lost outcomes at Jetty](rejected-uploads-strand-payments-at-jetty.md)
 - [A reload with many TLS servers reset every connection](reload-freezes-gateway.md)
 - [A reload sent payments to a server that was known to be sick](reload-revives-sick-application.md)
+- [A reload of nginx stranded payments](reload-strands-payments.md)
 - [A request runs behind a refusal that its client never read](request-behind-an-unread-refusal.md)
 - [A passthrough reset overtook acknowledged bytes](reset-overtakes-acknowledged-bytes.md)
 - [A restart among slow payments refused clients for 11 minutes, and then cut payments](restart-among-slow-payments.md)
@@ -95,8 +98,9 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A gRPC upload ran again after its token expired half way](token-expires-amid-an-upload.md)
 - [Trailers behind a stated length were dropped over HTTP/2](trailers-behind-a-length.md)
 - [A reload took out a server that has a process for each connection](trial-pins-a-servers-processes.md)
+- [Behind a proxy, an unread body spoiled another route's payment](unread-body-behind-a-proxy-spoils-other-routes.md)
 - [An answer that left a 200 KB body unread was not stored](unread-body-loses-its-answer.md)
-- [A body that a handler left unread spoiled another client's payment](unread-body-spoils-the-next-request.md) (superseded)
+- [A body that a handler left unread spoiled another client's payment](unread-body-spoils-the-next-request.md)
 - [An upgrade from 0.4.0 waits for other origins' names (open)](upgrade-waits-for-other-origins-names.md)
 - [Uploads that got 204 used up the gateway's ports](uploads-use-up-ports.md)
 - [Passthrough dropped urgent bytes](urgent-byte-is-dropped.md)
@@ -105,4 +109,5 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A worker that waited for its log's reader was killed](waiting-worker-is-killed.md)
 - [A WebSocket drops acknowledged messages when their sender has closed](websocket-drops-acknowledged-messages.md)
 - [WebSockets that came and went used up the gateway's ports](websockets-use-up-ports.md)
+- [An upload that was wholly sent was overtaken](whole-upload-was-overtaken.md)
 - [A sick application counts as healthy behind a wildcard certificate](wildcard-hides-sickness.md)

@@ -3,11 +3,14 @@
 Backups, restores and changes of leader lost or reordered rules, and block lists were read otherwise than their authors meant.
 
 - [An abandoned leader lifted acknowledged blocks](abandoned-leader-lifts-a-rule.md)
+- [An abandoned store confirmed `rules resume`](abandoned-store-confirms-a-resume.md)
+- [A gateway that had been away vouched for a forced store](absent-gateway-vouches-for-a-forced-store.md)
+- [A gateway that had been away vouched for an old disk](absent-gateway-vouches-for-an-old-disk.md)
 - [A retry of an applied write could get 429](applied-retry-gets-429.md)
 - [A backup on hold replaced the good one](backup-on-hold-overwrites-good-one.md)
 - [A fresh backup could not be restored](backup-with-too-long-a-lifetime.md)
 - [One bad bit at a gateway put the rule log on hold](bad-bit-in-a-gateways-version.md)
-- [One bad bit in a controller's database lifted a block](bad-bit-lifts-a-block.md) (superseded)
+- [One bad bit in a controller's database lifted a block](bad-bit-lifts-a-block.md)
 - [A large backup could not be restored](big-backup-cannot-be-restored.md)
 - [A backup of over 60 MiB failed through a controller that did not lead](big-backup-fails-through-follower.md)
 - [A capacity below the rules in force passed every check](capacity-below-the-rules.md)
@@ -22,6 +25,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A wide rule cut off every connection without force](guard-waived-for-wide-rules.md)
 - [A guess at the next column blocked 2.7 billion addresses](guessed-ranges.md)
 - [A rule on `Via` refused everybody](header-rules-see-the-rewritten-head.md)
+- [A host beside its netmask became a network, and JSON rows lost their columns](host-widened-by-its-netmask.md)
 - [Idle values of a daily limit freed the busiest clients of another limit](idle-meters-evict-busy-ones.md)
 - [A list that took over 10 s to spread withdrew every site](large-list-withdraws-every-site.md)
 - [With one of two origins down, a change of leader withdrew every site](leader-change-withdraws-every-site.md)
@@ -47,6 +51,8 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [Refused calls kept their places](refused-calls-leak-places.md)
 - [A refused restore had already deleted lists](refused-restore-changes-rules.md)
 - [Renaming a service lifted its request rules](rename-lifts-request-rules.md)
+- [One request could count several times against a limit](request-counts-twice.md)
+- [A gateway's restart during a hold withdrew every site](restart-in-a-hold-withdraws-every-site.md)
 - [Each restart of a gateway gave every client a new allowance](restart-renews-allowances.md)
 - [A restore ends blocks whose time should have stood still](restore-counts-an-outage.md)
 - [Ending a hold lifted every block for a moment](restore-lifts-every-block.md)
@@ -56,11 +62,13 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [Rows of a spreadsheet were skipped as comments](rows-taken-for-comments.md)
 - [A rule kept the value of a header in `credential_headers`](rule-keeps-a-listed-credential.md)
 - [A site gave up for good when its filter refused a version](site-gives-up-after-refused-version.md)
+- [A version fell when the store was lost a third time in minutes](skips-run-ahead-of-the-clock.md)
 - [A gateway served by old request rules, or by none](stale-request-rules.md)
 - [A stranger could use up the limit of a merchant's certificate](stranger-spends-a-certificates-limit.md)
 - [A log that waited for the gateways' word grew without bound](unchecked-log-grows.md)
 - [`undo` overwrote later changes](undo-overwrites-later-change.md)
 - [A site went back when the gateways started last](version-falls-when-gateways-start-last.md)
 - [Just after an upgrade, a lost store passed for the real one](version-without-term.md)
+- [`rules wait` confirmed a write that a restore had discarded](wait-confirms-a-discarded-write.md)
 - [`rules list --within` found nothing in a mapped prefix](within-a-mapped-prefix.md)
 - [A write that a restore had removed was reported as acknowledged](write-retried-across-a-restore.md)

@@ -3,7 +3,7 @@
 The usual cause is a site that went on announcing after it had lost something that it needs in order to serve.
 
 - [An interface's alias in Latin-1 kept a site from starting](alias-stops-a-site.md)
-- [A site whose backhaul went down sent the gateways' addresses to its transit](backhaul-down-leaks-gateway.md) (partly superseded)
+- [A site whose backhaul went down sent the gateways' addresses to its transit](backhaul-down-leaks-gateway.md)
 - [Losing the backhaul in a handover was a black hole for 20 s](cut-off-in-handover-black-hole.md)
 - [A failed reload left a black hole](failed-reload-black-hole.md)
 - [A site announced on after its filter was taken off](filter-removed-black-hole.md)

@@ -8,6 +8,7 @@ Files as people really save them were misread, or a connection kept rights that 
 - [An expired certificate opened new connections by resuming](expired-certificate-resumes.md)
 - [An indirect revocation list was accepted and ignored](indirect-revocation-list-is-ignored.md)
 - [An authority without its root was not trusted](issuing-authority-not-trusted.md)
+- [A stranger's long chains of certificates made payments late](long-chains-make-others-late.md)
 - [A long `client_ca` stopped every handshake](many-authorities-stop-all-tls.md)
 - [Blocks of `client_ca` under other labels were skipped in silence](pem-blocks-with-other-labels.md)
 - [A PEM file that ended in a null byte was refused](pem-with-a-terminator.md)
