@@ -8,6 +8,8 @@ namespace seawall::attacks {
 namespace {
 
 constexpr size_t kSourcesShown = 10;
+/// More than scanners send to one address.
+constexpr double kLeastFutileSyns = 3;
 
 std::vector<std::string> harm_in(const Sample& sample, const History& history) {
   std::vector<std::string> harm;
@@ -27,9 +29,17 @@ std::vector<std::string> harm_in(const Sample& sample, const History& history) {
   // Scanners fail some all the time. A certificate or an authority that is wrong fails most.
   if (sample.failed_handshakes >= 1 && sample.failed_handshakes > sample.all_services().of_clients())
     harm.push_back(fmt::format("{:.0f} TLS handshakes a second fail", sample.failed_handshakes));
+  // Clients whose replies are lost repeat their SYNs, and get no further.
+  const auto syns = sample.flood.vectors.find("syn");
+  if (syns != sample.flood.vectors.end() && syns->second >= kLeastFutileSyns && sample.connections == 0 &&
+      sample.all_services()[Served::answered] == 0 && !sample.shows(Kind::flood))
+    harm.push_back(fmt::format("{:.0f} SYNs a second lead to no connection", syns->second));
   // They count as failed only once their time is up.
-  if (sample.unanswered > sample.all_services().of_clients() / 2)
-    harm.push_back(fmt::format("{:.0f} requests unanswered for over 5 s", std::ceil(sample.unanswered)));
+  for (const auto& [name, count] : sample.unanswered) {
+    const auto got = sample.services.find(name);
+    if (count > (got == sample.services.end() ? 0 : got->second.of_clients() / 2))
+      harm.push_back(fmt::format("{:.0f} requests unanswered for over 5 s by {}", std::ceil(count), name));
+  }
   note(sample.late_share, 1, "requests delayed by full links");
   return harm;
 }

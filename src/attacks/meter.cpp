@@ -85,12 +85,14 @@ Meter::Figures Meter::read(config::Role role, const Json& status) {
               {"bans", number(status, "/proxy/bans")}};
     for (const Json& certificate : part(status, "/certificates")) {
       figures.has_bad_certificate |= number(certificate, "/expires_unix_s") < std::time(nullptr) ||
-                                     !certificate.value("flaw", "").empty();
+                                     !certificate.value("flaw", "").empty() ||
+                                     certificate.value("client_ca_expired", false);
     }
-    for (const auto& [name, counts] : part(status, "/proxy/services").items())
+    for (const auto& [name, counts] : part(status, "/proxy/services").items()) {
       sample.services[name] = {counts.at("requests"), counts.at("waits")};
+      sample.unanswered[name] = number(counts, "/unanswered");
+    }
     for (const Json& top : part(status, "/cap/top_bots")) add_source(sample.bots.sources, top, "/per_s");
-    sample.unanswered = number(status, "/proxy/unanswered");
     if (!part(status, "/cap/all").is_null()) sample.requests = status.at("cap");
     figures.is_short_of_room = part(status, "/cap/short_of_room") == true;
   } else {

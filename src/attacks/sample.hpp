@@ -52,7 +52,7 @@ struct Sample {
   double refused_connections = 0;  ///< Of real clients, at the SYN. An estimate during a SYN flood.
   double failed_handshakes = 0;    ///< Of TLS.
   double bans = 0;
-  double unanswered = 0;  ///< No rate: the requests that applications have had for over 5 s.
+  Rates unanswered;       ///< No rates: by service, the requests that applications have had for over 5 s.
   double late_share = 0;  ///< Steering's estimate of what full links do, which no gateway can see.
   Signs flood;
   Signs bots;

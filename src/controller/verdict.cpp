@@ -39,9 +39,23 @@ std::set<std::string> describe_invalid_certificates(const Nodes& nodes) {
         sentences.insert(fmt::format("the certificate of {} has expired", entry.key()));
       if (field<std::string>(entry.value(), "/flaw", "") == "is not valid yet")
         sentences.insert(fmt::format("the certificate of {} is not valid yet", entry.key()));
+      if (field<bool>(entry.value(), "/client_ca_expired", false))
+        sentences.insert(fmt::format("the client_ca of {} has expired", entry.key()));
     }
   }
   return sentences;
+}
+
+/// Empty if there is none.
+std::string describe_narrow_paths(const Nodes& nodes) {
+  Sentences paths;
+  for (const Json& node : nodes) {
+    for (const std::string& gateway : field(node, "/loses_long_packets_with", Sentences()))
+      paths.push_back(fmt::format("{} and {}", field<std::string>(node, "/name", ""), gateway));
+  }
+  if (paths.empty()) return "";
+  const std::string others = paths.size() > 1 ? fmt::format(" (one of {} such paths)", paths.size()) : "";
+  return "long packets are lost between " + paths.front() + others;
 }
 
 bool any_says(const Nodes& nodes, const char* flag) {
@@ -98,6 +112,8 @@ Verdict judge_mesh(const Json& mesh, Duration max_report_age) {
   };
   for (const auto& [cause, sentence] : verdict.outages) add_obstacle(sentence);
   std::ranges::copy(field(mesh, "/traffic/troubles", Sentences()), back_inserter(verdict.troubles));
+  if (const std::string paths = describe_narrow_paths(fresh); !paths.empty())
+    verdict.troubles.push_back(paths);
   if (!has_room_for_new_clients(fresh)) add_obstacle("new clients find no room");
   if (!any_says(fresh, "/store/leads")) add_obstacle("no controller leads");
   if (std::ranges::any_of(fresh, [](const Json& node) { return field(node, "/attacks/open", 0) > 0; }))

@@ -1,6 +1,7 @@
 // What the proxy in a shard tells its supervisor, a few times a second while anything changes.
 #pragma once
 
+#include "gateway/service_levels.hpp"
 #include "proxy/outcomes.hpp"
 
 namespace seawall::gateway {
@@ -32,7 +33,7 @@ struct ShardReport {
   struct Levels {
     std::uint64_t requests = 0;          ///< That wait for a verdict or an answer.
     std::uint64_t at_applications = 0;   ///< Streams included.
-    std::uint64_t unanswered = 0;        ///< As in RequestAdmitter::count_unanswered().
+    ServiceLevels unanswered;            ///< As in RequestAdmitter::count_unanswered().
     std::uint64_t congested = 0;         ///< Answers are piling up on the way to another gateway.
     std::uint64_t transferring = 0;      ///< A request or an answer on its way holds the drain.
     std::uint64_t awaiting_outcome = 0;  ///< The end of the drain would lose one.

@@ -37,6 +37,7 @@ enum class Topic : std::uint8_t {
   renewals = 40,     ///< Of a gateway's lease on its share of the cap.
   testimonies = 41,  ///< The replies to those.
   histories = 44,    ///< What sources and traits have asked for at each gateway.
+  path_probes = 52,  ///< Short and long datagrams, which a gateway sends back to their site.
 };
 
 constexpr std::uint8_t kTopicLimit = 64;

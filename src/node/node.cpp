@@ -14,6 +14,7 @@
 #include "identity/aead.hpp"
 #include "mesh/udp_mesh.hpp"
 #include "node/api_relay.hpp"
+#include "node/path_probe.hpp"
 #include "node/restart_check.hpp"
 
 namespace seawall::node {
@@ -88,6 +89,10 @@ class Node::Parts {
     // Enough to tell two keys apart, and far too little to find one.
     if (!profile.knock_key.empty())
       status["knock_key_tag"] = fmt::format("{:04x}", stable_hash(profile.knock_key) >> 48);
+    for (const config::Gateway* gateway : profile.mesh.gateways()) {
+      if (path_probe.loses_long_packets(gateway->id))
+        status["loses_long_packets_with"].push_back(gateway->name);
+    }
     for (const auto& [section, describe] : status_sections) status[section] = describe();
     return status;
   }
@@ -115,6 +120,7 @@ class Node::Parts {
   http::Router router{fmt::format("the {} {}", to_string(profile.self.role), profile.self.name)};
   CallQueue calls{loop, router};
   ApiRelay relay{loop, udp.mesh(), calls};
+  PathProbe path_probe{loop, udp.mesh(), profile.self.role};
   std::function<bool(const http::Request&, const http::Respond&)> intercept;
   http::Server server{loop, [this](const http::Request& request, const http::Respond& respond) {
                         if (!intercept || !intercept(request, respond)) calls.dispatch(request, respond);

@@ -1,5 +1,7 @@
 #include "steering/renames.hpp"
 
+#include "steering/state.hpp"
+
 namespace seawall::steering {
 namespace {
 
@@ -45,9 +47,31 @@ void rename_keys(json& object, const Renames& renames) {
   object.update(moved);
 }
 
+void rename_elements(json& names, const Renames& renames) {
+  json object = json::object();
+  for (const json& name : names) object[name.get<std::string>()] = true;
+  rename_keys(object, renames);
+  names = json::array();
+  for (const auto& entry : object.items()) names.push_back(entry.key());
+}
+
+std::pair<json, json> rank(const json& stamp) {
+  return {stamp.at("term"), stamp.at("count")};
+}
+
+/// An old name keeps its stamp too, or its siblings' orders would bring its drain back.
+void pass_on_machine_stamps(json& stamps, const Renames& machines) {
+  const json before = stamps;
+  for (const auto& [from, to] : machines) {
+    const auto old = before.find(drain_of(from));
+    if (old == before.end()) continue;
+    json& stamp = stamps[drain_of(to)];
+    if (stamp.is_null() || rank(stamp) < rank(*old)) stamp = *old;
+  }
+}
+
 /// A site refuses orders whose stamp for a name has fallen, so a removed neighbour's stays if it is higher.
 void rename_stamps(json& stamps, const Renames& renames) {
-  const auto rank = [](const json& stamp) { return std::pair(stamp.at("term"), stamp.at("count")); };
   const json before = stamps;
   rename_keys(stamps, renames);
   for (const auto& [from, to] : renames) {
@@ -67,6 +91,7 @@ Addresses addresses_of(const std::vector<config::Site>& sites) {
   for (const config::Site& site : sites) {
     for (const config::Machine& machine : site.machines) {
       addresses[site.name].insert(machine.address.to_string());
+      addresses[site.name + "/" + drain_of(machine.name)].insert(machine.address.to_string());
       for (const config::Neighbour& session : machine.neighbours)
         addresses[site.name + "/" + session.name].insert(ends_of(session));
     }
@@ -82,11 +107,8 @@ json follow_renames(json saved, const Addresses& before, const Addresses& after)
   const Renames sites = find_renames(under("", before), under("", after));
   json& stamps = saved.at("stamps");
   rename_keys(stamps, sites);
-  json drained = json::object();
-  for (const json& name : saved.at("drained")) drained[name.get<std::string>()] = true;
-  rename_keys(drained, sites);
-  saved.at("drained").clear();
-  for (const auto& entry : drained.items()) saved.at("drained").push_back(entry.key());
+  rename_elements(saved.at("drained"), sites);
+  Renames all_machines;
   Renames links;
   for (const auto& [old_site, unused] : under("", before)) {
     const std::string site = new_name(sites, old_site);
@@ -95,9 +117,14 @@ json follow_renames(json saved, const Addresses& before, const Addresses& after)
     const Addresses had = under(old_prefix, before);
     const Renames neighbours = find_renames(had, under(prefix, after));
     if (stamps.contains(site)) rename_stamps(stamps.at(site), neighbours);
+    Renames machines =
+        find_renames(under(old_prefix + kMachineMark, before), under(prefix + kMachineMark, after));
+    if (stamps.contains(site)) pass_on_machine_stamps(stamps.at(site), machines);
+    all_machines.merge(machines);
     for (const auto& [name, also_unused] : had)
       links[old_prefix + name] = prefix + new_name(neighbours, name);
   }
+  if (saved.contains(kDrainedMachinesKey)) rename_elements(saved.at(kDrainedMachinesKey), all_machines);
   std::erase_if(links, [](const auto& link) { return link.first == link.second; });
   for (const char* part : {"plan", "posture", "pins"}) rename_keys(saved.at(part), links);
   return saved;

@@ -1,5 +1,5 @@
-// Drains and pins are kept by name. A site or a neighbour that gets a new name keeps its addresses, and by
-// those its commands follow it.
+// Drains and pins are kept by name. A site, machine or neighbour that gets a new name keeps its addresses,
+// and by those its commands follow it.
 #pragma once
 
 #include <map>
@@ -10,7 +10,8 @@
 
 namespace seawall::steering {
 
-/// Of each site's machines under "SITE", and of each link's sessions under "SITE/NEIGHBOUR".
+/// Of each site's machines under "SITE", of each machine under "SITE//MACHINE", and of each link's sessions
+/// under "SITE/NEIGHBOUR".
 using Addresses = std::map<std::string, std::set<std::string>>;
 
 std::string ends_of(const config::Neighbour& session);

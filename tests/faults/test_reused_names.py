@@ -1,7 +1,6 @@
 """A site or a neighbour that is renamed keeps its own drain or pin, and takes none from its name's last bearer."""
 import pytest
 
-from rig.open_bug import excused_if
 from rig.shell import require, sh, until
 from rig.sites import MachineMesh, announced, edge, is_served
 
@@ -45,7 +44,6 @@ def test_a_neighbour_that_takes_the_name_of_the_one_that_it_replaced_keeps_its_r
     assert until(lambda: not mesh.router.routes(), 15)
 
 
-@pytest.mark.open_bug("a machine's drain is kept by its name")
 def test_a_drained_machine_stays_drained_under_a_new_name():
     mesh = announced(MachineMesh({"mad": ["m1", "m2"]}, sites={"m1": [edge(1)], "m2": [edge(2)]}))
     command(mesh, "drain m2")
@@ -58,7 +56,7 @@ def test_a_drained_machine_stays_drained_under_a_new_name():
     mesh.start("m2")
     mesh.await_ready()
     is_announced = until(lambda: 2 in mesh.router.routes(), 5)
-    with excused_if(is_served(mesh)):
-        assert not is_announced
+    assert is_served(mesh)
+    assert not is_announced
     command(mesh, "drain mad-2")
     assert until(lambda: list(mesh.router.routes()) == [1], 15)

@@ -1,9 +1,6 @@
 """Faults that leave most clients without a way in while every node runs, and what status makes of them."""
-import pytest
-
 from rig.mesh import Mesh, Service
 from rig.network import drop, link, stop_dropping
-from rig.open_bug import excused_if
 from rig.shell import background, paced, require, until
 from rig.sites import announced, is_served
 
@@ -35,7 +32,6 @@ def test_a_mesh_that_only_peers_can_reach_is_not_calm():
     assert mesh.ctl("status --wait 60").code == 0
 
 
-@pytest.mark.open_bug("SYNs that never complete count only as a flood, and a few a second are none")
 def test_status_is_not_calm_while_the_provider_drops_every_reply():
     mesh = announced(Mesh())
     drop("router", "iifname r1", "forward")
@@ -43,23 +39,20 @@ def test_status_is_not_calm_while_the_provider_drops_every_reply():
     background(paced, 15, 12, lambda n: mesh.ask(key=f"pay-{n}", timeout=3))
     is_noticed = until(lambda: not first_line(mesh).endswith("calm"), 10, 0.5)
     stop_dropping("router")
-    with excused_if(until(lambda: is_served(mesh), 20)):
-        assert is_noticed
+    assert until(lambda: is_served(mesh), 20)
+    assert is_noticed
 
 
-@pytest.mark.open_bug("a connection that closes without a byte counts as a failed TLS handshake")
 def test_a_monitor_that_only_connects_leaves_a_quiet_mesh_calm():
     def probe(_):
         mesh.client(tls=None).connect().close()
     mesh = announced(Mesh(services=[Service(port=443, tls="tls")]))
     paced(2, 7, probe)
     line = first_line(mesh)
-    with excused_if(line.endswith("TLS handshakes a second fail")):
-        assert line.endswith("calm")
+    assert line.endswith("calm")
     assert mesh.ctl("status --wait 20").code == 0
 
 
-@pytest.mark.open_bug("nothing tells of a backhaul that loses only long packets")
 def test_status_is_not_calm_while_the_backhaul_drops_long_packets():
     def pay(n):
         return mesh.ask(key=f"pay-{n}", body=b"x" * 4000, timeout=3).status
@@ -69,5 +62,5 @@ def test_status_is_not_calm_while_the_backhaul_drops_long_packets():
     background(paced, 5, 10, pay)
     is_noticed = until(lambda: not first_line(mesh).endswith("calm"), 10, 0.5)
     stop_dropping("a1")
-    with excused_if(until(lambda: pay("last") == 200, 20)):
-        assert is_noticed
+    assert until(lambda: pay("last") == 200, 20)
+    assert is_noticed

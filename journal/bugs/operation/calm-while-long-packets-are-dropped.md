@@ -4,6 +4,8 @@
 
 **Cause.** It was not traced. The nodes still hear each other, and a request that never arrives whole is not counted.
 
-**Open.** No fix was tried.
+**Fix.** Each site sends each gateway a short and a long datagram, and gets them back. After 24 short ones in a row, status names the path. It routes nothing differently.
 
-**Test.** `test_status_is_not_calm_while_the_backhaul_drops_long_packets`, expected to fail.
+**Cost.** About 1.5 KB each way on each such path every 2 s, and 20 times that while a long one is missing. Gateways of 0.4.0 return neither, and so are never named.
+
+**Test.** `test_status_is_not_calm_while_the_backhaul_drops_long_packets`.

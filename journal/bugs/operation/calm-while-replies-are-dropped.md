@@ -4,6 +4,10 @@
 
 **Cause.** SYNs that never complete count only towards a SYN flood, and so few are none.
 
-**Open.** No fix was tried. It must tell such clients from scanners at an idle mesh.
+**Fix.** It is harm if at least 3 SYNs a second come, no handshake is finished and no request is answered.
 
-**Test.** `test_status_is_not_calm_while_the_provider_drops_every_reply`, expected to fail.
+**Cost.** A scanner that keeps up that rate ends the calm of an idle mesh.
+
+**Left.** One such provider goes unnoticed while others serve clients.
+
+**Test.** `test_status_is_not_calm_while_the_provider_drops_every_reply`.

@@ -4,6 +4,6 @@
 
 **Cause.** Such a connection counts as a failed handshake, and those are harm once they outnumber requests.
 
-**Open.** No fix was tried. Counting only connections that sent something should do.
+**Fix.** A connection that ends before its first byte counts as `client_closed`, and no longer as `tls_failed`.
 
-**Test.** `test_a_monitor_that_only_connects_leaves_a_quiet_mesh_calm`, expected to fail.
+**Test.** `test_a_monitor_that_only_connects_leaves_a_quiet_mesh_calm`.

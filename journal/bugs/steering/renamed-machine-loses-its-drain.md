@@ -4,6 +4,6 @@
 
 **Cause.** A machine's drain is kept by its name, and only sites and neighbours are followed by their addresses.
 
-**Open.** No fix was tried. `follow_renames` would need each machine's address.
+**Fix.** `follow_renames` follows each machine of a site by its address too.
 
-**Test.** `test_a_drained_machine_stays_drained_under_a_new_name`, expected to fail.
+**Test.** `test_a_drained_machine_stays_drained_under_a_new_name`.

@@ -313,6 +313,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     permit_.emplace(admitter_.admission_, request_);
     if (request_.kind == admission::Request::Kind::brief && !unanswered_.is_linked()) {
       unanswered_.since = screened_.screened;
+      unanswered_.service = &service_;
       admitter_.unanswered_.push_back(unanswered_);
     }
     has_place_ = true;
@@ -470,9 +471,13 @@ std::optional<config::NodeId> RequestAdmitter::gateway_at(std::string_view origi
   return std::nullopt;
 }
 
-size_t RequestAdmitter::count_unanswered(Instant now) const {
-  const auto is_recent = [now](const Unanswered& each) { return now - each.since < 5s; };
-  return std::distance(unanswered_.begin(), std::find_if(unanswered_.begin(), unanswered_.end(), is_recent));
+ServiceLevels RequestAdmitter::count_unanswered(Instant now) const {
+  ServiceLevels counts;
+  for (const Unanswered& each : unanswered_) {
+    if (now - each.since < 5s) break;
+    ++counts[stable_hash(*each.service)];
+  }
+  return counts;
 }
 
 void RequestAdmitter::watch(Case& waiting) {

@@ -41,13 +41,14 @@ class RequestAdmitter final : public proxy::Admitter {
   void check_deadlines(Instant now, bool can_free_keys);
   /// The requests that an application has had for 5 s, and has not begun to answer. Those that may last are
   /// left out.
-  [[nodiscard]] size_t count_unanswered(Instant now) const;
+  [[nodiscard]] ServiceLevels count_unanswered(Instant now) const;
 
  private:
   class Case;
   struct Unanswered
       : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     Instant since;
+    const std::string* service = nullptr;
   };
 
   [[nodiscard]] admission::Request describe(const proxy::Query& query, Instant now) const;

@@ -14,7 +14,7 @@ void ServedCertificates::update(const proxy::wire::Setup& setup) {
     if (service.certificate().empty()) continue;
     const auto keys = proxy::read_certified_keys(service.certificate(), service.key());
     by_service_[service.name()] = {proxy::serials_of(keys), proxy::validity_of(keys),
-                                   CertificateFlaws(keys, service)};
+                                   CertificateFlaws(keys, service), proxy::last_expiry(service.client_ca())};
   }
 }
 
@@ -24,6 +24,7 @@ http::Json ServedCertificates::status() const {
     services[name] = {{"serial", served.serials},
                       {"expires_unix_s", served.validity.expiry},
                       {"flaw", served.flaws.first()},
+                      {"client_ca_expired", served.client_ca_expiry < std::time(nullptr)},
                       {"overdue", std::time(nullptr) >= served.validity.overdue}};
   }
   return services;

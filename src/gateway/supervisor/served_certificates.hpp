@@ -20,6 +20,7 @@ class ServedCertificates {
     std::string serials;
     proxy::Validity validity;
     CertificateFlaws flaws;
+    std::time_t client_ca_expiry;  ///< No client is trusted after it.
   };
 
   [[nodiscard]] http::Json status() const;

@@ -11,6 +11,8 @@
 namespace seawall::proxy {
 namespace {
 
+/// A server that closes sooner has not just tired of a silent client.
+constexpr Duration kLeastIdleTimeout = 1s;
 /// A drain that is closing takes this for a gap between messages.
 constexpr Duration kLull = 5s;
 /// A client that has closed its side is taken to wait for an answer, until the link has been silent so long.
@@ -74,6 +76,7 @@ bool Passthrough::park(parked::Connection& state, int& socket) {
   link.set_sent_bytes(sent_bytes_);
   link.set_age_ms((Clock::now() - began_) / 1ms);
   socket = application_->socket();
+  count(Served::answered);
   return !has_lapsed_ && client_.receive_all() && client_.park(*state.mutable_client()) &&
          application_->park(*link.mutable_application());
 }
@@ -117,7 +120,7 @@ Task<Ending> Passthrough::serve() {
   co_await service->pool.take(fiber_, lease, Clock::now() + kTimeToConnect);
   if (!lease) co_return refuse(Refusal::no_application, Served::refused);
   client_.accept();
-  context_.counters.service(service_->name).add(Served::answered, Clock::now() - began_);
+  uncounted_wait_ = Clock::now() - began_;
   ticket->report_delivered(Clock::now() + kTimeToAccept);
   ticket->report_answered(0, std::nullopt);  // which keeps its place in flight
   if (service_->passthrough->proxy_protocol())
@@ -154,6 +157,7 @@ Task<Ending> Passthrough::link(Stream& application, Endpoint address, Ticket& ti
   application_ = &application;
   application_address_ = address;
   const Ending ending = co_await carry(application, ticket);
+  count(Served::answered);
   application_ = nullptr;
   for (Stream* end : {&client_, &application}) end->reset_on_close(ending != Ending::finished);
   context_.sockets.forget(application);
@@ -172,6 +176,11 @@ Ending Passthrough::refuse(Refusal refusal, Served served) {
   ++context_.counters.refusals(refusal);
   context_.counters.service(service_->name).add(served);
   return Ending::refused;
+}
+
+void Passthrough::count(Served served) {
+  if (const auto wait = std::exchange(uncounted_wait_, std::nullopt))
+    context_.counters.service(service_->name).add(served, *wait);
 }
 
 void Passthrough::watch_buffers(Stream& application) {
@@ -193,6 +202,7 @@ Task<Ending> Passthrough::carry(Stream& application, Ticket& ticket) {
   Pump up(client_, application);
   Pump down(application, client_);
   idle_.note_movement(Clock::now());
+  bool has_asked = false;
   while (!banned_) {
     if (is_held_ && rest() == Rest::at_rest) {
       co_await fiber_.wait(Fiber::kNever);
@@ -204,6 +214,13 @@ Task<Ending> Passthrough::carry(Stream& application, Ticket& ticket) {
     sent_bytes_ += sent;
     context_.counters.passed_bytes() += received + sent;
     const Instant now = Clock::now();
+    has_asked |= received > 0;
+    if (sent > 0 || up.state() == Pump::State::finished || up.state() == Pump::State::sender_failed ||
+        down.state() == Pump::State::receiver_failed) {
+      count(Served::answered);
+    } else if (down.state() != Pump::State::open && (has_asked || now < began_ + kLeastIdleTimeout)) {
+      count(Served::failed);
+    }
     is_held_up_ = !client_.input.empty() || !application.input.empty();
     if (!is_exempt_) watch_buffers(application);
     if (received + sent > 0) idle_.note_movement(now);

@@ -34,6 +34,8 @@ class Passthrough final : public ClientConnection {
   Task<Ending> link(Stream& application, Endpoint address, Ticket& ticket);
   Task<> deliver_rest();
   Ending refuse(Refusal refusal, Served served);
+  /// Once, when its server first replies or either end closes.
+  void count(Served served);
   Task<Ending> carry(Stream& application, Ticket& ticket);
   [[nodiscard]] bool is_open() const;
   [[nodiscard]] Instant idle_deadline(Duration timeout) const;
@@ -47,6 +49,7 @@ class Passthrough final : public ClientConnection {
   std::uint64_t route_;      // one for the whole service
   Instant cut_at_ = Fiber::kNever;
   Instant began_ = Clock::now();
+  std::optional<Duration> uncounted_wait_;  // for its server to accept
   IdleClock idle_;
   std::optional<Refusal> refusal_;
   std::uint64_t sent_bytes_ = 0;

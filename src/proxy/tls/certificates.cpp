@@ -198,6 +198,14 @@ Validity validity_of(const std::vector<CertifiedKey>& keys) {
   return first;
 }
 
+std::time_t last_expiry(const std::string& authorities) {
+  if (authorities.empty()) return std::numeric_limits<std::time_t>::max();
+  std::time_t last = 0;
+  for (const Certificate& one : read_certificates(authorities, "the CA file"))
+    last = std::max(last, to_time(X509_get0_notAfter(one.get())));
+  return last;
+}
+
 std::string serials_of(const std::vector<CertifiedKey>& keys) {
   std::set<std::string> serials;
   for (const CertifiedKey& pair : keys) {

@@ -42,6 +42,8 @@ struct Validity {
 /// The first of a server's certificates and their issuers. An authority with several lasts as long as the
 /// last.
 Validity validity_of(const std::vector<CertifiedKey>& keys);
+/// When the last authority in a CA file expires. Never, if it is empty.
+std::time_t last_expiry(const std::string& authorities);
 /// In hex, as `openssl x509 -serial` shows them.
 std::string serials_of(const std::vector<CertifiedKey>& keys);
 /// Their DNS names in order. A wildcard begins with "*.".

@@ -30,6 +30,8 @@ Io TlsLayer::shake_hands(std::string& data) {
     size_t count = 0;
     const Io result = received.empty() ? transport_.read(buffer, count) : Io::done;
     std::string_view bytes = received.empty() ? std::string_view(buffer.data(), count) : received.view();
+    has_heard_ |= !bytes.empty();
+    if (!has_heard_ && result > Io::blocked) return Io::closed;  // with no handshake to fail
     std::string flight;
     const Handshake::Step step = handshake_->advance(bytes, flight);
     unsent_.append(flight);

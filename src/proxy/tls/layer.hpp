@@ -70,6 +70,7 @@ class TlsLayer {
   Leftover unsent_;
   std::uint32_t unsent_data_ = 0;  // how much of what send() will be offered again is already sealed
   bool speaks_http2_ = false;
+  bool has_heard_ = false;
 };
 
 }  // namespace seawall::proxy
