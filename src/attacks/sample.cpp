@@ -72,11 +72,11 @@ void from_json(const Json& json, Experience& experience) {
 }
 
 void Sample::add(const Sample& more, double factor) {
-  for (const auto rate :
-       {&Sample::machines, &Sample::offered_bits, &Sample::offered_packets, &Sample::clean_packets,
-        &Sample::connections, &Sample::refused_connections, &Sample::failed_handshakes, &Sample::bans,
-        &Sample::unanswered, &Sample::late_share})
+  for (const auto rate : {&Sample::machines, &Sample::offered_bits, &Sample::offered_packets,
+                          &Sample::clean_packets, &Sample::connections, &Sample::refused_connections,
+                          &Sample::failed_handshakes, &Sample::bans, &Sample::late_share})
     this->*rate += factor * more.*rate;
+  add_rates(unanswered, more.unanswered, factor);
   for (const auto signs : {&Sample::flood, &Sample::bots}) {
     add_rates((this->*signs).vectors, (more.*signs).vectors, factor);
     add_rates((this->*signs).sources, (more.*signs).sources, factor);

@@ -71,9 +71,12 @@ void Supervisor::collect_served(node::Metrics& metrics, const std::string& servi
 http::Json Supervisor::status() const {
   proxy::Counters counters = counts_.proxy;
   http::Json services = http::Json::object();
+  ServiceLevels unanswered = levels().unanswered;
   for (const proxy::wire::Service& service : setup_.services()) {
     const ServiceCounts counts = served(service.name());
-    services[service.name()] = {{"requests", counts.requests}, {"waits", counts.waits}};
+    services[service.name()] = {{"requests", counts.requests},
+                                {"waits", counts.waits},
+                                {"unanswered", unanswered[stable_hash(service.name())]}};
   }
   const auto findings = applications_.health().findings();
   return {
@@ -83,7 +86,7 @@ http::Json Supervisor::status() const {
       {"refused_requests", counters.unavailable()},
       {"connections", admission_.connections()},
       {"requests_in_flight", levels().requests},
-      {"unanswered", levels().unanswered},
+      {"unanswered", unanswered.total()},
       {"workers", shards_.ready_count()},
       {"applications", findings.size()},
       {"healthy_applications", std::ranges::count(findings, true, &proxy::HealthChecks::Finding::healthy)},

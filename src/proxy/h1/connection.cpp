@@ -241,7 +241,7 @@ Task<std::optional<Ending>> Connection::start_tls_by_name() {
   while (hello.needs_input()) {
     const size_t seen = client_.input.view().size();
     const Io result = client_.try_receive();
-    if (result > Io::blocked) co_return Ending::tls_failed;
+    if (result > Io::blocked) co_return seen == 0 ? Ending::client_closed : Ending::tls_failed;
     if (result == Io::done) {
       hello.feed(client_.input.view().substr(seen));
     } else if (const auto ending = reason_to_leave(Clock::now())) {
@@ -272,6 +272,7 @@ Task<std::optional<Ending>> Connection::shake_hands() {
   for (Instant next_check = Clock::now() + 1s;;) {
     const Io result = work.advance(client_);
     if (result == Io::done) co_return std::nullopt;
+    if (result == Io::closed) co_return Ending::client_closed;
     if (result != Io::blocked) co_return Ending::tls_failed;
     if (co_await fiber_.wait(next_check)) continue;
     if (const auto ending = reason_to_leave(Clock::now())) co_return ending;

@@ -189,6 +189,8 @@ void Exchange::pass_turn(Placed placed) {
 // While nodes differ in their description, a guest's home may give its Host to another service.
 std::optional<Trouble> Exchange::check_host() {
   if (service_->is_named_by(request_.head())) return std::nullopt;
+  // Scanners name wrong hosts all the time, but send no key.
+  is_counted_ |= !is_guest() && !service_->keys.key_of(request_.head()).empty();
   return Trouble{is_guest() ? Refusal::no_application : Refusal::misdirected};
 }
 
