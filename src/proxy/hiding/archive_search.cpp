@@ -128,7 +128,11 @@ bool ArchiveSearch::search_entry(bool is_last) {
     is_busy_ = is_last || step != Decoder::Step::needs_input;
     entry.has_ended = step == Decoder::Step::went_on ? entry.decoder->is_complete() : is_busy_;
     if (step == Decoder::Step::broken && entry.must_decode) return false;
-    if (!entry.is_base64) watch_for_magics();
+    if (entry.is_base64) {  // The inner search sees the magics within a word.
+      entry.watched = std::max(entry.watched, dropped_ + read_);
+    } else {
+      watch_for_magics();
+    }
     if (step == Decoder::Step::broken || is_cut) {
       fall_back();
     } else if (entry.decoder->seam(false)) {
