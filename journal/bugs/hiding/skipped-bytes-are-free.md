@@ -6,7 +6,7 @@
 
 **Fix.** Skipped bytes earn nothing, so their search is [charged to the source](../../decisions/proxy/costly-work-takes-turns-by-source.md) and takes turns.
 
-**The same kind.** The search runs ahead of the client, so closing each download after its first byte did similar harm, in four of four runs. The work on a body whose search does not reach its end is now charged too.
+**The same kind.** The search runs ahead of the client, so closing each download after its first byte did similar harm, in four of four runs. Now [only bytes that were sent](abandoned-exports-are-free.md) earn their work.
 
 **Cost.** On a busy shard, a download that resumes far into a file begins later, and one in many ranges may take turns.
 

@@ -9,7 +9,7 @@
 | Weigh the time in admission | The work goes on after admission, and reading comes before it |
 | Charge the time to the source, and make a source in debt wait. **Kept** | |
 
-**Decision.** Each request has a `Pace`. Reading, the work on a long head and each step of a response's search are timed. The usual is free: 100 µs, and 20 ns for each byte of a body.
+**Decision.** Each request has a `Pace`. Reading, the work on a long head and each step of a response's search are timed. The usual is free: 100 µs, and 20 ns for each byte of a body that the client sends or is sent.
 A source whose excess passes a tenth of a shard's time, or one request that has overdrawn 20 ms, waits in the `Pacer`. That runs one slice of 1 ms in each turn of the loop, source after source,
 and rests for three times as long if requests are queued. So nobody is refused, and no spare time is lost. A mistaken charge, as by a stall of the process, costs only priority, for half a second.
 

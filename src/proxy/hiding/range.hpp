@@ -27,8 +27,6 @@ class Range {
   [[nodiscard]] bool must_decode() const { return must_decode_; }
   /// Whether the client gets only a part of what the application sends.
   [[nodiscard]] bool cuts() const { return sent_bytes_.has_value(); }
-  /// Whether that many more bytes of the searched body would still lie before that part.
-  [[nodiscard]] bool skips(size_t bytes) const { return cuts() && at_ + bytes < wanted().begin; }
   /// Whether that many more bytes of the searched body would include the end of that part.
   [[nodiscard]] bool ends_within(size_t bytes) const { return cuts() && at_ + bytes >= wanted().end; }
   /// Whether they would, and the rest is too long to be read for the connection's sake.

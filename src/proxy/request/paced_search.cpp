@@ -3,6 +3,8 @@
 namespace seawall::proxy {
 namespace {
 
+constexpr size_t kFreeAhead = size_t{16} << 10;
+
 /// Real documents shrink to a tenth or so.
 bool is_inflated(const BodyMasker& body) {
   return body.decoded_bytes() > (size_t{1} << 20) + 100 * body.input_bytes();
@@ -15,19 +17,13 @@ bool may_have_left(IncomingRequest& request) {
 
 }  // namespace
 
-PacedSearch::~PacedSearch() {
-  constexpr Duration kNotableWork = 200us;
-  if (!is_done_ || (whole_work_ > kNotableWork && may_have_left(request_)))
-    request_.pace().charge_in_full(whole_work_);
-}
-
 Task<> PacedSearch::discard(size_t bytes) {
   constexpr Duration kReadOfAByte = 2ns;
   request_.pace().charge(static_cast<Duration::rep>(bytes) * kReadOfAByte);
   while (request_.pace().must_wait()) co_await fiber_.wait(Fiber::kNever);
 }
 
-Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept, bool is_skipped) {
+Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept, std::uint64_t sent_bytes) {
   using Step = BodyMasker::Step;
   Pace& pace = request_.pace();
   if (worked_ && !pace.must_wait() && !pace.is_in_slice() && request_.stream().must_give_way(*worked_))
@@ -40,15 +36,12 @@ Task<BodyMasker::Step> PacedSearch::step(BodyMasker& body, bool is_kept, bool is
     }
     co_await fiber_.wait(Fiber::kNever);
   }
-  if (!is_skipped && !request_.is_abandoned() && body.input_bytes() > earned_bytes_)
-    pace.earn(body.input_bytes() - earned_bytes_);
-  earned_bytes_ = body.input_bytes();
+  if (const size_t free = std::min(body.input_bytes(), kFreeAhead + sent_bytes); free > earned_bytes_)
+    pace.earn(free - std::exchange(earned_bytes_, free));
   const Instant began = Clock::now();
   const Step step = body.step();
   const Duration worked = Clock::now() - began;
   pace.charge(worked);
-  whole_work_ += worked;
-  is_done_ = step == Step::done;
   worked_ = step == Step::went_on ? std::optional(worked) : std::nullopt;
   co_return step;
 }

@@ -9,16 +9,12 @@ namespace seawall::proxy {
 class PacedSearch {
  public:
   PacedSearch(Fiber& fiber, IncomingRequest& request) : fiber_(fiber), request_(request) {}
-  PacedSearch(const PacedSearch&) = delete;
-  PacedSearch& operator=(const PacedSearch&) = delete;
-  /// The search runs ahead of its client, so the work on a body that is given up was not free after all.
-  ~PacedSearch();
 
   /// One step, in its turn. A costly search fails once its client has left. With `is_kept`, a retry may want
   /// the result, so it fails only if the body is also inflated, and its source has other work waiting.
-  /// No work is free on a part that the client will not have to receive: with `is_skipped`, or once it has
-  /// left.
-  Task<BodyMasker::Step> step(BodyMasker& body, bool is_kept, bool is_skipped = false);
+  /// The usual work is free only as far as the client has been sent the body, since it may never take the
+  /// rest.
+  Task<BodyMasker::Step> step(BodyMasker& body, bool is_kept, std::uint64_t sent_bytes);
   /// Pays for bytes that are only read, and waits for the turn to read more.
   Task<> discard(size_t bytes);
 
@@ -26,8 +22,6 @@ class PacedSearch {
   Fiber& fiber_;
   IncomingRequest& request_;
   size_t earned_bytes_ = 0;
-  Duration whole_work_{};
-  bool is_done_ = false;
   std::optional<Duration> worked_;  // by the last step, if another follows without a read
 };
 

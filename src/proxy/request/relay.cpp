@@ -256,7 +256,7 @@ Task<Relay::Flow> Relay::advance(Instant until) {
     if (policy_->withholds(*late) || (policy_->frees_key() && !co_await policy_->await_release()))
       co_return Flow::cut;
   }
-  step_ = co_await search_.step(*body_, is_awaited_, range_.skips(body_->output().size()));
+  step_ = co_await search_.step(*body_, is_awaited_, reply_.sent_bytes());
   if (!co_await window_.follow(fiber_, *body_)) step_ = BodyMasker::Step::failed;
   if (step_ != BodyMasker::Step::done && step_ != BodyMasker::Step::failed &&
       !(body_->keeps_places() && range_.can_stop_after(body_->output().size())))

@@ -52,12 +52,8 @@ void Pace::charge(Duration worked) {
   paid_at = std::min(std::max(paid_at, now) + kShare * excess, now + 2 * kShare * kBurst);
 }
 
-void Pace::charge_in_full(Duration worked) {
-  charge(std::max(credit_, Duration()) + worked);
-}
-
 void Pace::charge_own_answer() {
-  charge_in_full(kWorkOfAnAnswer);
+  charge(std::max(credit_, Duration()) + kWorkOfAnAnswer);
 }
 
 bool Pace::is_in_slice() const {

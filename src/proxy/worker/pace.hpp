@@ -28,8 +28,6 @@ class Pace
   /// A part of a body has come, and the usual work on it is free.
   void earn(size_t bytes);
   void charge(Duration worked);
-  /// Whatever it has earned.
-  void charge_in_full(Duration worked);
   /// The gateway answers it, so the cap does not bound how many such come, and its usual work is not free.
   void charge_own_answer();
   /// Whether a slice is running, which ends by itself.

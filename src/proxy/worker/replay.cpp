@@ -68,7 +68,7 @@ class Replay {
   }
 
   Task<Step> advance() {
-    const Step step = co_await search_.step(*body_, false);
+    const Step step = co_await search_.step(*body_, false, reply_.sent_bytes());
     if (!co_await window_.follow(fiber_, *body_)) is_short_of_memory_ = true;
     co_return is_short_of_memory_ ? Step::failed : step;
   }
