@@ -54,6 +54,11 @@ const Attempt* leading_attempt(const Attempts& attempts) {
   return leading;
 }
 
+bool reuses_key(const Attempt& later, const Attempt& outcome, Duration between, Duration retention) {
+  return later.holds_key() && !later.is_supplied() && !later.is_same(outcome) && outcome.holds_key() &&
+         !outcome.is_open() && between >= retention;
+}
+
 Attempt successor_of(const Attempts& attempts) {
   Attempt next = *leading_attempt(attempts);
   while (std::ranges::any_of(attempts, [&](const Attempt& known) { return known.is_same(next); }))

@@ -81,6 +81,9 @@ Attempt* merge_attempt(Attempts& attempts, const Attempt& attempt, Via via = Via
 /// key is free.
 const Attempt* leading_attempt(const Attempts& attempts);
 
+/// Whether `later` holds the key, and came so long after that outcome that it may be a new use of the key.
+bool reuses_key(const Attempt& later, const Attempt& outcome, Duration between, Duration retention);
+
 /// A copy of the leading attempt, which must exist, under a number that none of these has.
 Attempt successor_of(const Attempts& attempts);
 

@@ -92,9 +92,9 @@ void ControllerEnd::tick(Instant now) {
 
   std::string summary = fmt::format("{} {} {} {}", station_.roster().version(), hash_of(known.wish),
                                     known.expired.count(), known.ledgers.size());
-  known.key_record =
-      registrar_.review(station_.roster().key_record(), key_uses_in(known.healths, station_.roster()),
-                        node_.config().ledger.retention, last_.stuck_ranges == 0, now);
+  known.key_record = registrar_.review(
+      station_.roster().key_record(), key_uses_in(known.healths, station_.roster()),
+      node_.config().ledger.retention, last_.stuck_ranges == 0, now, marked_uses_in(known.healths));
   summary += known.key_record->SerializeAsString();
   for (const auto& [node, health] : known.healths)
     summary += std::to_string(node.value) + health.SerializeAsString();

@@ -23,6 +23,7 @@ GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect re
                       .on_report =
                           [this](Health& health) {
                             check_secret();
+                            marks_.report(health);
                             health.set_doubts_key_uses(editions_.is_in_doubt());
                             for (KeyUse& use : editions_.in_use(Clock::now()))
                               *health.add_key_uses() = std::move(use);
@@ -105,6 +106,7 @@ void GatewayEnd::tick(Instant now) {
   count(mesh::kMainLane, claimant_->take_tally());
   availability_.tick(now);
   owners_.tick(now);
+  marks_.tick(node_.config().ledger.retention, now);
   disk_shares_.note_disk(node_.self().id, station_.voter_status()->short_disk_bytes, now);
   disk_shares_.tick(node_.config().ledger.answer_retention, now);
   brief_owners();

@@ -7,6 +7,7 @@
 #include "ledger/claim/claimant.hpp"
 #include "ledger/disk_shares.hpp"
 #include "ledger/keys/key_owners.hpp"
+#include "ledger/keys/use_marks.hpp"
 #include "ledger/resolve/surveys.hpp"
 
 namespace seawall::ledger {
@@ -63,6 +64,7 @@ class GatewayEnd {
   Station station_;
   Availability availability_{claimant_->owner()};
   KeyOwners owners_{node_, station_};
+  MarkWatch marks_{*claimant_};
   Surveys surveys_{station_};
   Ticker ticker_;
 

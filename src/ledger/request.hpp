@@ -26,6 +26,7 @@ inline std::string_view without_quotes(std::string_view key) {
 struct KeyHolder {
   std::string name;
   bool always_claims = true;  ///< Otherwise a key is claimed under it only if it is in use there.
+  std::string public_key;     ///< Only the first name has it.
 
   bool operator==(const KeyHolder&) const = default;
 };
@@ -60,6 +61,8 @@ struct KeyedRequest {
   std::vector<KeyHolder> holders;
   std::string_view earlier_body;  ///< What `body` was up to 0.4.0, if that differs.
   std::shared_ptr<Holds> holds;   ///< If given, it counts this request's claims.
+  /// It has followed a redirect in another scope, so here it may follow the last one, wherever that leads.
+  bool extends_chain = false;
 
   bool operator==(const KeyedRequest&) const = default;
 };

@@ -52,21 +52,27 @@ def test_a_site_vouches_for_gateways_that_reboot_as_the_controllers_disk_is_lost
     assert "200" not in tally(mesh.pay(keys))
 
 
-@pytest.mark.open_bug("no disk is left that knows of a later key")
-def test_a_mesh_whose_every_disk_is_a_snapshot_runs_no_key_again():
+@pytest.mark.parametrize("kind", ["files", pytest.param("blocks", marks=pytest.mark.open_bug("no disk is left that knows of a later key"))])
+def test_a_mesh_whose_every_disk_is_a_snapshot_runs_no_key_again(kind):
     mesh = Mesh().up()
     early = pay_new(mesh, "early")
     mesh.kill(*mesh.nodes())
     sh("mkdir snapshot; cp -a state-* snapshot/")
+    if kind == "blocks":  # these files then come back with their inodes
+        sh("for file in state-*/ledger-reach; do ln -f $file snapshot/$file; done")
     mesh.start(*mesh.nodes())
     key = pay_new(mesh.await_service(), "pay")[0]
     wipe(mesh, *mesh.nodes())
-    sh("cp -a snapshot/. .")
+    sh("mv snapshot/* ." if kind == "blocks" else "cp -a snapshot/. .")
     mesh.start(*mesh.nodes())
     assert_none_runs_again(mesh, early)
     runs_again = until(lambda: mesh.ask(key=key).label == "200", 5)
-    with excused_if(mesh.ask(key=key).label == "200 replay" and mesh.runs(key) == 2):
+    with excused_if(kind == "blocks" and mesh.ask(key=key).label == "200 replay" and mesh.runs(key) == 2):
         assert not runs_again
+    if not runs_again:
+        assert says(mesh, "a controller or site that remembers it")
+        mesh.must("ledger force-change")
+    assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
 NEW_AUTHORITY = pytest.mark.open_bug("`seawall init` into an empty folder makes another mesh, which has no past")

@@ -1,6 +1,4 @@
 """Retries that reach another service, or come under another certificate, with no edit that shows it."""
-import uuid
-
 from rig.mesh import Mesh, Service
 from rig.shell import require, sh, together, until
 from test_neighbouring_services import ACCOUNTS, HOSTS, SECOND, served
@@ -26,12 +24,22 @@ def test_a_second_accounts_equal_key_is_found_when_the_firsts_has_gone():
 
 
 def test_a_random_key_is_known_under_a_certificate_with_other_names():
-    mesh, key = with_client_certificates().up(), str(uuid.uuid5(uuid.NAMESPACE_DNS, "order"))
+    mesh, key = with_client_certificates().up(), "1dff658a-c5d0-43ad-8ba1-403baa8c14d8"
     assert holder_of(mesh, "/", "DNS:old").ask(key=key).label == "200"
     renamed = holder_of(mesh, "/", "DNS:new")
     assert [renamed.ask(key=key).label for _ in range(2)] == ["409 key_answer_withheld"] * 2
     assert mesh.runs(key) == 1
     assert renamed.ask(key=key, body=b"another payment").label == "200"
+
+
+def test_a_plain_key_is_known_under_other_names_with_the_same_key_pair():
+    mesh = with_client_certificates().up()
+    assert holder_of(mesh, "/", "DNS:old").ask(key="order-1").label == "200"
+    sh("openssl req -x509 -key client.key -subj /CN=new -CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE -out client.pem")
+    renamed = mesh.client(identity="client", service=1)
+    assert [renamed.ask(key="order-1").label for _ in range(2)] == ["409 key_answer_withheld"] * 2
+    assert mesh.runs("order-1") == 1
+    assert renamed.ask(key="order-1", body=b"another payment").label == "200"
 
 
 def test_many_certificates_may_send_equal_requests_under_a_plain_key():

@@ -12,7 +12,6 @@ import pytest
 from rig.application import pay
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, sh, together, until
 
 THREE = {"a": ["a1"], "b": ["b1"], "c": ["c1"]}
@@ -212,7 +211,6 @@ def test_one_of_three_voters_takes_back_the_answers_that_it_had_lost():
     assert all(client.ask(key=key).label == "200 replay" for key in keys)
 
 
-@pytest.mark.open_bug("a voter that starts tries only a sample of its answers")
 def test_one_of_three_voters_takes_back_a_single_damaged_answer():
     mesh = Mesh(THREE, extra=QUICK_STOP).up()
     keys = paid(mesh, 1, "/pay?size=12000", "big")
@@ -225,8 +223,7 @@ def test_one_of_three_voters_takes_back_a_single_damaged_answer():
     client = mesh.client_of("a1")
     mesh.kill("b1", "c1")
     repeat = client.ask("/pay?size=12000", keys[0])
-    with excused_if(repeat.label == "409 key_running"):
-        assert repeat.label == "200 replay"
+    assert repeat.label == "200 replay"
     assert mesh.runs(keys[0]) == 1
 
 

@@ -1,10 +1,11 @@
 """Keys that change after their host name has moved to another service."""
+import csv
 import time
 
 import pytest
 
 from rig.mesh import Mesh
-from rig.shell import background, require, until
+from rig.shell import background, now, require, until
 from test_edited_services import SHOP, SHORT, change, shop
 
 
@@ -30,3 +31,23 @@ def test_batches_keep_their_keys_for_over_a_retention_after_their_host_moved():
     change(mesh)
     time.sleep(315)
     assert [(pay(key), mesh.runs(key)) for key in paths] == [("409 key_running", 1), ("200 replay", 1)]
+
+
+@pytest.mark.slow
+def test_keys_that_are_resolved_after_their_host_moved_are_kept_for_a_whole_retention():
+    mesh, keys = Mesh(extra=SHORT).up(), ["by-name", "by-id"]
+    mesh.lose(keys, headers=SHOP)
+    mesh.services.append(shop())
+    change(mesh)
+    moved = now()
+    time.sleep(40)
+    mesh.must("ledger resolve by-name done --service shop")
+    time.sleep(20)
+    [row] = csv.DictReader(mesh.must("ledger lost --csv").splitlines())
+    with open("lost.csv", "w") as file:
+        csv.writer(file).writerows(zip(*(row | {"outcome": "done"}).items()))
+    mesh.must("ledger resolve-all lost.csv")
+    mesh.restart("a1")
+    for key, seconds in zip(keys, (315, 345)):
+        time.sleep(max(0, moved + seconds - now()))
+        assert (mesh.ask(key=key, headers=SHOP).label, mesh.runs(key)) == ("409 key_answer_withheld", 1)

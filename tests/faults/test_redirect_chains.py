@@ -8,7 +8,6 @@ import pytest
 from rig.application import pay
 from rig.client import request_bytes
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
 
@@ -156,12 +155,10 @@ def test_a_change_of_account_within_a_chain_advises_no_new_key():
     assert ask().status in (200, 409)
 
 
-@pytest.mark.open_bug("the present scope lacks the step that a gateway with the former settings has stored")
 def test_a_chain_that_crosses_a_change_of_account_may_be_followed():
     mesh, ask = behind_a_chain_across_a_change_of_account()
     is_followed = until(lambda: ask().status == 200, 3)
-    with excused_if(ask().status == 409):
-        assert is_followed
+    assert is_followed
     assert sum((receipt.key, receipt.path) == ("pay", "/pay") for receipt in mesh.receipts) == is_followed
 
 

@@ -77,6 +77,24 @@ TEST_F(OneClaim, WinsOnTheSecondYesWithoutWaitingForTheThird) {
   EXPECT_EQ(won, true);
 }
 
+TEST_F(OneClaim, AnOverdueAnswerWaitsForAMajorityAndYieldsToALaterUseOfItsKey) {
+  owner.set_retention(300s);
+  say_no(0, {.owner_run = 1, .time_s = 400, .state = State::answered});
+  EXPECT_FALSE(won.has_value());
+  say_no(1, {.owner_run = 2, .time_s = 20, .state = State::answered});
+  ASSERT_EQ(won, false);
+  EXPECT_EQ(leading_attempt(finding.rivals)->owner_run, 2);
+}
+
+TEST_F(OneClaim, AnOverdueAnswerDoesNotHideALaterLostOutcome) {
+  owner.set_retention(300s);
+  third_is_up = false;
+  say_no(1, {.owner_run = 2, .time_s = 20, .state = State::lost});
+  say_no(0, {.owner_run = 1, .time_s = 400, .state = State::answered});
+  ASSERT_EQ(won, false);
+  EXPECT_EQ(leading_attempt(finding.rivals)->state, State::lost);
+}
+
 TEST_F(OneClaim, DoesNotCountAVoterThatHasRestarted) {
   say_yes(0);
   vote(1, {.has_restarted = true});

@@ -14,6 +14,10 @@ a power cut in a new mesh's first second does not look like a loss.
 
 **Cost.** Gateways with sound disks are refused too, if a majority reboots while every controller and site loses its disk.
 
-**Left.** A keeper that is as old as the snapshot still vouches for it, whether it was restored or was down all along, if those that knew more are blank (`every_disk_is_a_snapshot`).
+**Restored keepers** vouched for a snapshot too. Each save makes a new file, so a keeper now knows a copy by a birth time that is later than its content. Its word can then show a disk to be old, but vouches for none.
+So a mesh whose every state folder is copied while it is down needs `force-change`, even if the copies are whole.
+
+**No fix is possible** if whole file systems go back, with their inodes (`every_disk_is_a_snapshot[blocks]`). Every byte that a node can read is then as it would be after a power cut at the time of the snapshot, and the mesh must resume after that.
+A file system without birth times is the same case, as is a keeper that was down all along while those that knew more are blank.
 
 **Tests.** tests/faults/test_blank_keepers.py.

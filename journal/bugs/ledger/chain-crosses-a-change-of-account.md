@@ -1,11 +1,11 @@
-# A chain of redirects that crosses a change of account gets 422
+# A chain of redirects that crossed a change of account could not be followed
 
-**Superseded in part:** [a request behind a redirect now gets 409 where this says 422](chain-advises-a-new-key.md).
+**Found by** a model tester. `account_header` was being added. The first of two redirects came from a gateway that had reloaded, and the second from one that had not. The third request was refused for good.
 
-**Open.** Found by a model tester. `account_header` is being added. The first of two redirects comes from a gateway that has reloaded, and the second from one that has not. The third request gets 422 for good, and does not run.
+**Cause.** The present scope lacks the second step, so the request fits none there. The former scope knows both, and its claim was given back.
 
-**Cause.** The present scope lacks the second step, and finds a mismatch. The former scope knows both, and its claim is given back.
+**Not taken.** To run the request under the former claim alone would forget it when the `former_` lines go. Copying the missing step needs its response sealed anew.
 
-**No fix was built.** To run the request under the former claim alone would forget it when the `former_` lines go, which may be before its retention has passed, and then it could run twice. The missing step would have to be copied to the present scope first.
+**Fix.** A request that has won its claim behind a redirect in the former scope takes the step after the last redirect in the present one. Its retries find it there, as they find any later step.
 
-**Test.** `crosses_a_change` in tests/faults/test_redirect_chains.py is expected to fail.
+**Test.** `crosses_a_change` in tests/faults/test_redirect_chains.py.

@@ -31,6 +31,7 @@ class Claim::Holder {
     if (twin) twin->settle(state, answer, source);
   }
 
+  [[nodiscard]] const Key& key() const { return ticket_.attempt.key; }
   void keep(const Attempt& record) { ticket_.records.push_back(record); }
 
   void mark_sent() {
@@ -77,6 +78,9 @@ Claim::~Claim() = default;
 void Claim::join(Claim former) {
   former.holder_->twin = std::move(holder_->twin);
   holder_->twin = std::move(former.holder_);
+}
+const Key& Claim::key() const {
+  return holder_->key();
 }
 void Claim::keep(const Attempt& record) {
   holder_->keep(record);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "ledger/keys/key.hpp"
 #include "ledger/request.hpp"
 
 namespace seawall::ledger {
@@ -24,6 +25,7 @@ class Claim {
 
   /// Makes it stand for the same request's claim in a former scope too.
   void join(Claim former);
+  [[nodiscard]] const Key& key() const;
   /// Keeps a record for as long as the key, and frees it if the key is released.
   void keep(const Attempt& record);
   /// Call it just before the first byte goes to the application.
@@ -55,6 +57,7 @@ struct Decision {
   std::string answer;          ///< With Verdict::replay.
   std::string origin;          ///< With Verdict::run_elsewhere. Any of its gateways can claim the key.
   std::optional<Rivals> rivals;
+  bool follows_redirect = false;
 };
 
 }  // namespace seawall::ledger

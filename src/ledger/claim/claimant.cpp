@@ -1,5 +1,7 @@
 #include "ledger/claim/claimant.hpp"
 
+#include "ledger/keys/use_marks.hpp"
+
 namespace seawall::ledger {
 
 Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& config, const Path& runtime,
@@ -43,6 +45,7 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
 }
 
 void Claimant::configure() {
+  owner_.set_retention(config_.ledger.retention);
   editions_.configure(config_, config_.find_gateway(mesh_.self())->origin);
 }
 
@@ -147,7 +150,8 @@ void Claimant::claim(const KeyedRequest& request, std::function<void(Decision)> 
              .earlier_bindings = std::move(earlier_bindings),
              .walk = {{std::string(request.host), std::string(request.target), std::string(request.cookies)}},
              .may_seek_challenge = request.may_seek_challenge,
-             .holds = request.holds});
+             .holds = request.holds,
+             .extends_chain = request.extends_chain});
 }
 
 std::string_view Claimant::Case::binding_beside(const Attempt* rival) const {
@@ -178,7 +182,8 @@ void Claimant::note_rivals(Case& claim, const Attempts& attempts) const {
   for (const Attempt& rival : attempts) {
     if (!rival.holds_key()) continue;
     Rivals& rivals = claim.rivals ? *claim.rivals : claim.rivals.emplace();
-    rivals.have_other_host &= !Keyring::same_host(rival.binding(), claim.attempt.binding());
+    rivals.have_other_host &= Keyring::covers_all_fields(rival.binding()) &&
+                              !Keyring::same_host(rival.binding(), claim.attempt.binding());
     rivals.are_unrelated &= Keyring::are_unrelated(rival.binding(), claim.attempt.binding());
     rivals.are_twins &= std::ranges::any_of(config_.origins, [&](const config::Origin& origin) {
       return rival.origin == claim.edition->guest_at(origin_id(origin.name));
@@ -225,7 +230,7 @@ void Claimant::weigh(Case claim, Finding finding) {
   if (move.kind == Move::Kind::replay)
     return conclude(claim, Verdict::replay, {.answer = std::move(move.answer)});
   if (move.kind == Move::Kind::look_further)
-    return look_for_follower(std::move(claim), finding.rivals, stored_status(finding).has_value());
+    return look_for_follower(std::move(claim), finding.rivals, stored_status(finding));
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
   inquiries_.ask(*rival, Clock::now(), [this, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
     using enum Inquiries::Outcome;
@@ -240,6 +245,7 @@ void Claimant::weigh(Case claim, Finding finding) {
 bool Claimant::needs_majority(Verdict verdict, const Finding& finding) const {
   const Attempt* rival = leading_attempt(finding.rivals);
   if (finding.majority_heard || rival == nullptr) return false;
+  if (owner_.is_overdue(rival)) return true;
   if (rival->state != State::answered) return verdict == Verdict::mismatch;
   const bool is_opened = verdict == Verdict::replay && read_status_;
   return rival->is_supplied() ||
@@ -266,17 +272,18 @@ std::optional<int> Claimant::stored_status(const Finding& finding) const {
 }
 
 // The request may belong further down a chain of redirects.
-void Claimant::look_for_follower(Case claim, Attempts rivals, bool is_readable) {
+void Claimant::look_for_follower(Case claim, Attempts rivals, std::optional<int> status) {
   const Key next = keyring_.key_after_redirect(claim.attempt.key);
   owner_.look_up(
       next,
-      [this, claim = std::move(claim), rivals = std::move(rivals),
-       is_readable](const Finding& finding) mutable {
+      [this, claim = std::move(claim), rivals = std::move(rivals), status](const Finding& finding) mutable {
         const State state = leading_attempt(rivals)->state;
-        if (leading_attempt(finding.rivals) == nullptr)
+        const bool is_last = leading_attempt(finding.rivals) == nullptr;
+        if (is_last && !(claim.extends_chain && may_be_followed(status)))
           return conclude(
               claim, finding.majority_heard ? verdict_at_end(claim.walk, state) : Verdict::unavailable, {});
-        pass_step(claim.walk, state, is_readable);
+        pass_step(claim.walk, state, status.has_value());
+        claim.walk.may_run = is_last;
         follow_redirect(std::move(claim), rivals);
       },
       Clock::now());
@@ -319,7 +326,7 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
   if (claim.attempt.request != Request::look && !is_withdrawn) ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
   if (finding.won) {
-    finding.won->edition_was_used = &claim.edition->was_used;
+    finding.won->use_mark = &claim.edition->mark;
     // Only they lead to this key, so they must not expire before its claim, nor before its outcome.
     finding.won->records = claim.redirects;
     for (Attempt& redirect : finding.won->records) {
@@ -328,7 +335,7 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
     }
     flush_.request();
   }
-  Decision decision{.verdict = verdict, .rivals = claim.rivals};
+  Decision decision{.verdict = verdict, .rivals = claim.rivals, .follows_redirect = !claim.redirects.empty()};
   if (finding.won) decision.claim.emplace(weak_from_this(), std::move(*finding.won));
   if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
   if (verdict == Verdict::run_elsewhere) decision.origin = name_of(leading_attempt(finding.rivals)->origin);
@@ -363,7 +370,7 @@ void Claimant::settle(const Ticket& ticket, State state, std::string_view answer
       long_answer_bytes_[*source] += sealed.size();
     }
   }
-  if (ticket.edition_was_used != nullptr) *ticket.edition_was_used = true;
+  if (state != State::released) mark_use(ticket);
   owner_.settle(ticket, state, sealed);
   // A copy that is freed makes room for the next follower's, and only a new one starts a new retention.
   for (Attempt record : ticket.records) {
@@ -373,9 +380,16 @@ void Claimant::settle(const Ticket& ticket, State state, std::string_view answer
   flush_.request();
 }
 
+void Claimant::mark_use(const Ticket& ticket) {
+  UseMark* mark = ticket.use_mark;
+  if (mark == nullptr || !mark->is_needed || Clock::now() < mark->renewed + 1s) return;
+  mark->renewed = Clock::now();
+  owner_.settle({mark_of(keyring_, mark->use)}, State::done);
+}
+
 void Claimant::renew_claims() {
   renewals_.tick([this](const Ticket& ticket) {
-    if (ticket.edition_was_used != nullptr) *ticket.edition_was_used = true;
+    mark_use(ticket);
     owner_.renew(ticket.attempt);
     for (const Attempt& record : ticket.records) owner_.settle({record}, State::done);
     flush_.request();

@@ -91,6 +91,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
     bool may_seek_challenge = false;
     std::shared_ptr<Holds> holds;
     std::optional<Rivals> rivals;
+    bool extends_chain = false;
 
     /// The rival's binding if this request would once have had it, and otherwise its own.
     [[nodiscard]] std::string_view binding_beside(const Attempt* rival) const;
@@ -102,12 +103,13 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   [[nodiscard]] bool needs_majority(Verdict verdict, const Finding& finding) const;
   Move walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const;
   [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
-  void look_for_follower(Case claim, Attempts rivals, bool is_readable);
+  void look_for_follower(Case claim, Attempts rivals, std::optional<int> status);
   void follow_redirect(Case claim, const Attempts& rivals);
   void repeat(Case claim, Finding finding);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void seek_evidence(const KeyedRequest& request);
   [[nodiscard]] bool reaches_most_seats() const;
+  void mark_use(const Ticket& ticket);
   void renew_claims();
   void survey_slack();
   bool may_send(NodeId voter);

@@ -29,7 +29,15 @@ bool has(const auto& voters, NodeId voter) {
   return std::ranges::find(voters, voter) != voters.end();
 }
 
-void learn(Finding& finding, Item rival) {
+void learn(Finding& finding, Item rival, Duration retention) {
+  const auto follows = [&](const Attempt& later, const Attempt& old) {
+    return reuses_key(later, old, (old.time_s - later.time_s) * 1s, retention);
+  };
+  if (std::ranges::any_of(finding.rivals,
+                          [&](const Attempt& known) { return follows(known, rival.attempt); }))
+    return;
+  const auto expired = std::ranges::remove_if(finding.rivals, std::bind_front(follows, rival.attempt));
+  finding.rivals.erase(expired.begin(), expired.end());
   if (offered_bytes(rival) > 0) rival.attempt.state = State::answered_elsewhere;
   merge_attempt(finding.rivals, rival.attempt);
   const Attempt* leading = leading_attempt(finding.rivals);
@@ -305,7 +313,7 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
       if (poll == nullptr) continue;
       has_sought |= poll->sought && rival->attempt.is_same(*poll->sought) &&
                     rival->attempt.state >= poll->sought->state;
-      learn(poll->finding, *rival);
+      learn(poll->finding, *rival, retention_);
     }
     if (poll == nullptr) continue;
     auto* ballot =
@@ -360,7 +368,7 @@ void Owner::review(std::uint64_t number, Instant now) {
   const bool decided = !late && history.decides(poll.voters(true, false));
   const bool won = decided && !poll.only_looks() && (rival == nullptr || rival->is_open());
   const bool heard = won || history.decides(poll.voters(true, true));
-  const bool trusts_answer = heard || poll.answers == Answers::of_any_voter;
+  const bool trusts_answer = heard || (poll.answers == Answers::of_any_voter && !is_overdue(rival));
   const bool ends =
       won || late || (rival == nullptr ? decided : rival->state == State::answered && trusts_answer);
   if (!ends && nearest_offer(poll) != nullptr) return fetches_.want(number);

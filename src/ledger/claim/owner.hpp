@@ -66,6 +66,7 @@ class Owner {
   Owner(std::uint64_t run, Links links, size_t owners = 1);
   /// Claims whose term has closed are asked again in the new one.
   void set_layout(Layout layout);
+  void set_retention(Duration retention) { retention_ = retention; }
 
   /// Both call back once, from a later call. `attempt` has its key, binding, origin and request.
   void claim(const Attempt& attempt, std::string note, OnFinding on_finding, Instant now,
@@ -90,6 +91,10 @@ class Owner {
 
   [[nodiscard]] const Layout& layout() const { return layout_; }
   [[nodiscard]] size_t pending() const { return pending_.size() + queue_.size(); }
+  /// Whether a voter that was away has shown this rival, and the others may have given its key away since.
+  [[nodiscard]] bool is_overdue(const Attempt* rival) const {
+    return rival != nullptr && rival->time_s * 1s > retention_;
+  }
   /// It then needs no tick.
   [[nodiscard]] bool is_idle() const;
   [[nodiscard]] Duration lag(Instant now) const {
@@ -174,6 +179,7 @@ class Owner {
   Links links_;
   std::function<void(const Item&)> copy_;
   Layout layout_;
+  Duration retention_ = Duration::max();
   size_t max_unconfirmed_bytes_;  ///< A voter that is further behind is given no new work.
   size_t unflushed_claims_ = 0;
   std::uint64_t dropped_answers_ = 0;

@@ -7,6 +7,13 @@
 
 namespace seawall::ledger {
 
+/// What an owner knows of the mark of a use that it has claimed keys under. See keys/use_marks.hpp.
+struct UseMark {
+  std::uint64_t use = 0;
+  bool is_needed = false;  ///< The record may be ageing that use.
+  Instant renewed;
+};
+
 /// An attempt, and who knows of it.
 struct Ticket {
   using Voters = absl::InlinedVector<NodeId, 4>;
@@ -17,8 +24,7 @@ struct Ticket {
   Voters holders;  ///< A voter for each ask, unless it has turned that down.
   /// To be stored again with its outcome: copies of the redirects that it followed, and its footprint.
   std::vector<Attempt> records;
-  /// Set whenever its retention starts anew, so that the record keeps its scope for as long as its key.
-  bool* edition_was_used = nullptr;
+  UseMark* use_mark = nullptr;
 
   [[nodiscard]] bool is_withdrawn() const { return holds && holds->is_withdrawn; }
 };

@@ -5,51 +5,111 @@
 #include "ledger/claim/claimant.hpp"
 
 namespace seawall::ledger {
+namespace {
 
-// A padded counter or a time stamp has few kinds of digit, or no letter.
+/// In place of a binding.
+struct Trail {
+  using Digest = std::array<std::uint8_t, 8>;
+
+  Key claimed{};
+  Digest name{};  ///< The certificate's first.
+  Digest public_key{};
+};
+
+Trail::Digest digest_of(const Keyring& keyring, std::string_view key, std::string_view part) {
+  return std::bit_cast<std::array<Trail::Digest, 2>>(keyring.key_of({.key = key, .account = part})).front();
+}
+
+/// The keys that those footprints lead to, but for the request's own.
+std::set<Key> keys_behind(const Attempts& footprints, const std::vector<Key>& own,
+                          const std::function<bool(const Trail&)>& is_meant) {
+  std::set<Key> keys;
+  for (const Attempt& footprint : footprints) {
+    std::string_view binding = footprint.binding();
+    const std::optional<Trail> trail = take<Trail>(binding);
+    if (trail && footprint.holds_key() && is_meant(*trail)) keys.insert(trail->claimed);
+  }
+  for (const Key& key : own) keys.erase(key);
+  return keys;
+}
+
+// An operator may have freed them, and cannot name a footprint.
+void refuse_if_held(Claimant& claimant, std::set<Key> keys, OnFootprints on_verdict) {
+  if (keys.empty()) return on_verdict(Verdict::proceed);
+  const Key key = keys.extract(keys.begin()).value();
+  claimant.look_up(
+      key, [&claimant, keys = std::move(keys), on_verdict = std::move(on_verdict)](const Finding& finding) {
+        if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
+        if (leading_attempt(finding.rivals) != nullptr) return on_verdict(Verdict::answer_withheld);
+        refuse_if_held(claimant, keys, on_verdict);
+      });
+}
+
+bool fits_form(char c, char form) {
+  // Versions 3 and 5 are digests of a name.
+  const std::string_view allowed = form == 'V'   ? "1467"
+                                   : form == 'N' ? "89ab"
+                                   : form == 'x' ? "0123456789abcdef"
+                                                 : "-";
+  return allowed.find(absl::ascii_tolower(c)) != std::string_view::npos;
+}
+
+// A counter that is padded to look like a UUID is not.
+bool is_varied(std::string_view text) {
+  return std::set(text.begin(), text.end()).size() >= 8;
+}
+
+}  // namespace
+
 bool looks_random(std::string_view key) {
-  constexpr size_t kLeastDigits = 32;
-  constexpr size_t kLeastKinds = 8;
-  size_t digits = 0;
-  std::bitset<128> kinds;
-  for (const char c : key) {
-    if (absl::ascii_isxdigit(c)) {
-      ++digits;
-      kinds.set(absl::ascii_tolower(c));
-    } else if (c != '-') {
-      digits = 0;
-      kinds.reset();
+  const auto is_digit_at = [&](size_t at) { return at < key.size() && absl::ascii_isxdigit(key[at]); };
+  for (const std::string_view form :
+       {"xxxxxxxx-xxxx-Vxxx-Nxxx-xxxxxxxxxxxx", "xxxxxxxxxxxxVxxxNxxxxxxxxxxxxxxx"}) {
+    for (size_t at = 0; at + form.size() <= key.size(); ++at) {
+      if ((at == 0 || !is_digit_at(at - 1)) && !is_digit_at(at + form.size()) &&
+          std::ranges::equal(key.substr(at, form.size()), form, fits_form) &&
+          is_varied(key.substr(at, form.size())))
+        return true;
     }
-    if (digits >= kLeastDigits && kinds.count() >= kLeastKinds && (kinds >> 'a').any()) return true;
   }
   return false;
 }
 
-Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, OnFootprints on_verdict) {
-  Attempt own = claimant.new_record(claimant.keyring().footprint_of(request));
-  own.set_binding(
-      as_text(claimant.keyring().key_of({.key = request.key, .account = request.holders.front().name})));
-  const auto on_finding = [own, is_unique = looks_random(request.key),
+Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
+                        OnFootprints on_verdict) {
+  const Keyring& keyring = claimant.keyring();
+  const KeyHolder& holder = request.holders.front();
+  const Trail own{
+      keys.front(), digest_of(keyring, request.key, holder.name),
+      digest_of(keyring, request.key, holder.public_key.empty() ? holder.name : holder.public_key)};
+  std::string binding;
+  put(binding, own);
+  Attempt footprint = claimant.new_record(keyring.footprint_of(request));
+  footprint.set_binding(binding);
+
+  const auto is_renamed = [own, is_unique = looks_random(request.key)](const Trail& other) {
+    return other.name != own.name && (is_unique || other.public_key == own.public_key);
+  };
+  const auto on_finding = [&claimant, keys = std::move(keys), is_renamed,
                            on_verdict = std::move(on_verdict)](const Finding& finding) {
     if (!finding.is_stored || !finding.majority_heard) return on_verdict(Verdict::unavailable);
-    const auto is_anothers = [&](const Attempt& one) {
-      return one.holds_key() && one.binding() != own.binding();
-    };
-    on_verdict(is_unique && std::ranges::any_of(finding.rivals, is_anothers) ? Verdict::answer_withheld
-                                                                             : Verdict::proceed);
+    refuse_if_held(claimant, keys_behind(finding.rivals, keys, is_renamed), on_verdict);
   };
-  claimant.owner().settle({own}, own.state);
-  claimant.owner().read_back(own, on_finding, Clock::now(), true);
+  claimant.owner().settle({footprint}, footprint.state);
+  claimant.owner().read_back(footprint, on_finding, Clock::now(), true);
   claimant.flush_soon();
-  return own;
+  return footprint;
 }
 
-void seek_footprint(Claimant& claimant, const KeyedRequest& request, OnFootprints on_verdict) {
-  claimant.look_up(
-      claimant.keyring().footprint_of(request), [on_verdict = std::move(on_verdict)](const Finding& finding) {
-        if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
-        on_verdict(leading_attempt(finding.rivals) != nullptr ? Verdict::answer_withheld : Verdict::proceed);
-      });
+void seek_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
+                    OnFootprints on_verdict) {
+  const auto on_finding = [&claimant, keys = std::move(keys),
+                           on_verdict = std::move(on_verdict)](const Finding& finding) {
+    if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
+    refuse_if_held(claimant, keys_behind(finding.rivals, keys, [](const Trail&) { return true; }),
+                   on_verdict);
+  };
+  claimant.look_up(claimant.keyring().footprint_of(request), on_finding);
 }
 
 }  // namespace seawall::ledger

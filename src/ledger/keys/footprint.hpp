@@ -1,5 +1,6 @@
 // A key that is stored under a certificate's names cannot be found without them. So a request that wins such
-// a key also leaves a footprint, which is named by its key, host and content alone, before it is sent.
+// a key also leaves a footprint before it is sent. That is named by its key, host and content alone, and
+// leads to its claim.
 #pragma once
 
 #include "ledger/attempt.hpp"
@@ -9,14 +10,17 @@ namespace seawall::ledger {
 
 class Claimant;
 
-/// Whether it has so many digits that two clients would not both choose it, as a UUID has.
+/// Whether it holds a UUID of a kind that two clients would not both choose.
 bool looks_random(std::string_view key);
 
 /// Verdict::proceed unless the request may have run under a certificate whose names it lacks.
 using OnFootprints = std::function<void(Verdict)>;
 
-/// Both call back once, from a later call. The caller gives the footprint to the request's claim.
-Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, OnFootprints on_verdict);
-void seek_footprint(Claimant& claimant, const KeyedRequest& request, OnFootprints on_verdict);
+/// Both call back once, from a later call. The request has claimed `keys`, that of its present scope first.
+/// The caller gives the footprint to that claim.
+Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
+                        OnFootprints on_verdict);
+void seek_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
+                    OnFootprints on_verdict);
 
 }  // namespace seawall::ledger

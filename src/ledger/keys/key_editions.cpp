@@ -122,10 +122,14 @@ void KeyEditions::review() {
     });
     edition.awaits_record =
         (edition.awaits_record || edition.is_present) && !edition.conflicts && !is_recorded;
+    edition.mark = {digest_of(edition.use), !edition.is_present || !is_recorded};
     edition.recorded_clients.clear();
+    edition.own_recorded_clients.clear();
     for (const KeyRecord::Entry& entry : record_.entries()) {
-      if (edition.awaits_record && entry.unused_s() == 0)
-        edition.recorded_clients.push_back(clients_in(entry.use()));
+      if (!edition.awaits_record || entry.unused_s() > 0) continue;
+      const config::Clients& clients = edition.recorded_clients.emplace_back(clients_in(entry.use()));
+      if (share_a_scope(entry.use(), edition.use) && share_a_port(clients, clients_in(edition.use)))
+        edition.own_recorded_clients.push_back(clients);
     }
     if (edition.conflicts && edition.is_present && (conflict != nullptr || evidence_ == Evidence::against)) {
       objection_ = "this gateway refuses keyed requests, as " +

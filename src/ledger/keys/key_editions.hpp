@@ -7,7 +7,7 @@
 
 #include "base/time.hpp"
 #include "config/mesh_config.hpp"
-#include "ledger/attempt.hpp"
+#include "ledger/claim/ticket.hpp"
 #include "ledger/keys/other_scopes.hpp"
 #include "ledger/request.hpp"
 
@@ -24,11 +24,14 @@ class KeyEditions {
     bool repeat_lost = false;
     bool is_present = false;
     bool conflicts = false;
-    mutable bool was_used = false;  ///< Also when a claim under it is renewed or settled.
-    bool awaits_record = true;      ///< It may have stored keys, and the record does not say so yet.
+    bool was_used = false;
+    mutable UseMark mark;
+    bool awaits_record = true;  ///< It may have stored keys, and the record does not say so yet.
     /// Meanwhile it takes keys only for the hosts of these, if there are any. Another gateway may have given
     /// any other host to a service that this one has never heard of.
     std::vector<config::Clients> recorded_clients;
+    std::vector<config::Clients>
+        own_recorded_clients;  ///< Those of them for which other gateways read its scope.
     Instant in_use_until;
 
     /// What a claim under that service's name records. Under another's it is no origin's id, so that
@@ -64,6 +67,8 @@ class KeyEditions {
   const Edition* admit(const KeyedRequest& request);
   /// Null if no such service uses the ledger.
   [[nodiscard]] const Edition* find_present(std::string_view service) const;
+  [[nodiscard]] std::vector<KeyUse> present_uses() const;
+  [[nodiscard]] const KeyRecord& record() const { return record_; }
   /// Whether other gateways have gone on to a scope that this edition lacks, and keep its own as their
   /// former.
   [[nodiscard]] bool is_behind(const Edition& edition) const;
@@ -88,7 +93,6 @@ class KeyEditions {
 
  private:
   [[nodiscard]] KeyUse use_of(const config::MeshConfig& mesh, const config::Service& service) const;
-  [[nodiscard]] std::vector<KeyUse> present_uses() const;
   /// With this gateway's own uses that the controllers have yet to enter.
   [[nodiscard]] KeyRecord whole_record() const;
   void review();

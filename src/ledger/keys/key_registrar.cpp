@@ -121,8 +121,15 @@ std::vector<KeyUse> key_uses_in(const Healths& healths, const Roster& roster, bo
   return uses;
 }
 
+std::set<std::uint64_t> marked_uses_in(const Healths& healths) {
+  std::set<std::uint64_t> marked;
+  for (const auto& [node, health] : healths)
+    marked.insert(health.marked_uses().begin(), health.marked_uses().end());
+  return marked;
+}
+
 KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& reported, Duration retention,
-                            bool ledger_runs, Instant now) {
+                            bool ledger_runs, Instant now, const std::set<std::uint64_t>& marked) {
   const Duration pause = now - std::exchange(reviewed_, now);
   auto unrecorded = std::exchange(unrecorded_, {});
   const bool keys_age = ledger_runs && !reported.empty();
@@ -134,7 +141,7 @@ KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& 
       entry.clear_unused_s();
     } else {
       Duration more = pause > kLongestPause ? Duration() : unrecorded[name] + (keys_age ? pause : 0s);
-      if (entry.unused_s() * 1s + more > retention) continue;
+      if (entry.unused_s() * 1s + more > retention && !marked.contains(digest_of(entry.use()))) continue;
       if (more >= retention / kAgeSteps) {
         entry.set_unused_s(entry.unused_s() + more / 1s);
         more %= 1s;

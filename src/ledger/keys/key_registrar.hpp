@@ -16,12 +16,14 @@ namespace seawall::ledger {
 /// no key that it could miss.
 std::vector<KeyUse> key_uses_in(const Healths& healths, const Roster& roster, bool force = false);
 
+std::set<std::uint64_t> marked_uses_in(const Healths& healths);
+
 class Registrar {
  public:
   /// What the record should become. `reported` has each gateway's uses. Call it several times a second while
-  /// leading. Keys age only while the ledger runs, so entries do too.
+  /// leading. Keys age only while the ledger runs, so entries do too. Those in `marked` stay at any age.
   KeyRecord review(const KeyRecord& record, const std::vector<KeyUse>& reported, Duration retention,
-                   bool ledger_runs, Instant now);
+                   bool ledger_runs, Instant now, const std::set<std::uint64_t>& marked = {});
 
   struct Forced {
     KeyRecord record;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/random.hpp"
+
 namespace seawall::ledger {
 
 config::Clients clients_in(const KeyUse& use) {
@@ -24,6 +26,10 @@ std::vector<config::KeyScope> scopes_in(const KeyUse& use) {
   std::vector<config::KeyScope> scopes(use.scopes_size());
   std::ranges::transform(use.scopes(), scopes.begin(), config::parse_scope);
   return scopes;
+}
+
+std::uint64_t digest_of(const KeyUse& use) {
+  return stable_hash(use.SerializeAsString());
 }
 
 bool is_same(const KeyUse& one, const KeyUse& other) {

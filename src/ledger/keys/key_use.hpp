@@ -12,6 +12,7 @@ namespace seawall::ledger {
 config::Clients clients_in(const KeyUse& use);
 void set_clients(KeyUse& use, const config::Clients& clients);
 std::vector<config::KeyScope> scopes_in(const KeyUse& use);
+std::uint64_t digest_of(const KeyUse& use);
 bool is_same(const KeyUse& one, const KeyUse& other);
 bool is_among(const KeyUse& use, const std::vector<KeyUse>& uses);
 bool has_same_clients(const KeyUse& one, const KeyUse& other);

@@ -30,6 +30,10 @@ bool OtherScopes::may_hold(const std::string& host) const {
   return gets_it(clients) && std::ranges::none_of(successors, gets_it);
 }
 
+bool OtherScopes::may_have_footprint(const std::string& host) const {
+  return scopes.empty() && (is_near ? clients.gets(host) : may_hold(host));
+}
+
 bool OtherScopes::may_hold_any_of(const config::Clients& seeker) const {
   const auto is_shared = [&](const std::string& host) { return seeker.gets(host) && may_hold(host); };
   const auto names_one = [&](const config::Clients& one) {
@@ -74,7 +78,7 @@ std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::v
     for (const config::Clients& past : own_past) link = std::max(link, link_between(past, other.clients));
     const bool has_same_port = share_a_port(own, other.clients);
     other.is_beside = link == Link::none && has_same_port && is_present_default;
-    other.is_mutual = claims_for_both && own.is_default();
+    other.is_mutual = claims_for_both && (own.is_default() || readable_scopes(use, other.use).empty());
     if (claims_for_both && link == Link::none && !has_same_port) continue;
 
     other.scopes = readable_scopes(other.use, use);

@@ -33,6 +33,7 @@ struct OtherScopes {
 
   /// For a host as from config::host_in().
   [[nodiscard]] bool may_hold(const std::string& host) const;
+  [[nodiscard]] bool may_have_footprint(const std::string& host) const;
   [[nodiscard]] bool may_hold_any_of(const config::Clients& seeker) const;
   /// Whether it makes `seeker` refuse any host.
   [[nodiscard]] bool refuses(const KeyUse& seeker) const;

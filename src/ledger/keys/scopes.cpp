@@ -55,19 +55,19 @@ void add_scope(std::vector<Scope>& scopes, Scope scope) {
 
 /// Whether what holds the key in that scope is no earlier attempt that only this scope knows.
 bool may_pass(const Scope& scope, const Decision& decision) {
-  if (!scope.is_anothers || !decision.rivals || decision.claim || decision.verdict == Verdict::running ||
-      decision.verdict == Verdict::unavailable)
+  if (!scope.is_anothers || !decision.rivals || decision.claim || decision.verdict == Verdict::unavailable)
     return false;
   const Rivals& rivals = *decision.rivals;
-  if (rivals.are_twins && scope.clash != Clash::any && scope.other_key.empty()) return true;
+  if (rivals.are_twins && decision.verdict != Verdict::running && scope.clash != Clash::any &&
+      scope.other_key.empty())
+    return true;
   return !scope.always_claims &&
-         (decision.verdict == Verdict::mismatch || decision.verdict == Verdict::off_chain) &&
          (scope.clash == Clash::same_host ? rivals.have_other_host : rivals.are_unrelated);
 }
 
 bool needs_footprints(const KeyEditions::Edition& edition, std::string_view host) {
   return std::ranges::any_of(edition.others, [&](const OtherScopes& other) {
-    return other.seeks_footprints && other.may_hold(config::host_in(host));
+    return other.may_have_footprint(config::host_in(host));
   });
 }
 
@@ -112,9 +112,18 @@ class Search : public std::enable_shared_from_this<Search> {
   [[nodiscard]] KeyedRequest request_in(size_t index) const {
     KeyedRequest request = request_.get();
     request.service = tries_[index].scope.rule.service;
+    request.extends_chain = index == 0 && extends_chain_;
     request.account = tries_[index].scope.account;
     if (!tries_[index].scope.other_key.empty()) request.key = tries_[index].scope.other_key;
     return request;
+  }
+
+  [[nodiscard]] std::vector<Key> claimed_keys() const {
+    std::vector<Key> keys;
+    for (const Try& one : tries_) {
+      if (one.decision && one.decision->claim) keys.push_back(one.decision->claim->key());
+    }
+    return keys;
   }
 
   void claim(size_t index) {
@@ -144,14 +153,33 @@ class Search : public std::enable_shared_from_this<Search> {
     // A gateway with an old roster hears the record only on the way to its votes.
     if (own && version_ != claimant_.editions().version()) return try_new_scopes();
     if (std::ranges::any_of(tries_, [](const Try& one) { return one.decision && !one.decision->claim; }))
-      return conclude();
+      return weigh_refusal();
     if (stage_ == Stage::claiming && !request_.get().holders.empty()) {
       stage_ = Stage::leaving_footprint;
-      return own->keep(leave_footprint(claimant_, request_.get(), hear_of_footprints()));
+      return own->keep(leave_footprint(claimant_, request_.get(), claimed_keys(), hear_of_footprints()));
     }
     if (std::exchange(stage_, Stage::reading) != Stage::reading && reads_last_) return try_new_scopes();
     if (needs_footprints(edition_, request_.get().host) && !std::exchange(has_sought_footprints_, true))
-      return seek_footprint(claimant_, request_.get(), hear_of_footprints());
+      return seek_footprint(claimant_, request_.get(), claimed_keys(), hear_of_footprints());
+    conclude();
+  }
+
+  void weigh_refusal() {
+    const Verdict verdict = tries_.front().decision->verdict;
+    // The present scope lacks the steps that gateways with the former settings have stored.
+    const auto has_followed = [](const Try& one) {
+      return !one.scope.is_anothers && one.decision && one.decision->claim && one.decision->follows_redirect;
+    };
+    if (verdict == Verdict::off_chain && std::ranges::any_of(tries_, has_followed) &&
+        !std::exchange(extends_chain_, true)) {
+      ++awaited_;
+      return claim(0);
+    }
+    // What holds the key here may have followed this request's redirect in a scope that has yet to be read.
+    const bool may_be_known =
+        verdict != Verdict::proceed && verdict != Verdict::replay && verdict != Verdict::unavailable;
+    if (may_be_known && reads_last_ && std::exchange(stage_, Stage::reading) != Stage::reading)
+      return try_new_scopes();
     conclude();
   }
 
@@ -179,6 +207,7 @@ class Search : public std::enable_shared_from_this<Search> {
   std::uint64_t version_ = 0;
   Stage stage_ = Stage::claiming;
   bool reads_last_ = false;
+  bool extends_chain_ = false;
   bool has_sought_footprints_ = false;
 };
 
@@ -206,7 +235,12 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   const auto gets_host = [&](const config::Clients& clients) { return clients.gets(name); };
   if (host && !edition.recorded_clients.empty() && std::ranges::none_of(edition.recorded_clients, gets_host))
     return std::nullopt;
+  // Until it is recorded, a gateway that has not reloaded finds only what is claimed in the scopes that it
+  // knows.
+  const bool is_unknown = host && !edition.recorded_clients.empty() &&
+                          std::ranges::none_of(edition.own_recorded_clients, gets_host);
   for (const OtherScopes& other : edition.others) {
+    if (is_unknown && other.is_near && other.may_have_footprint(name)) return std::nullopt;
     if (other.seeks_footprints || (other.is_beside && !host)) continue;
     if (!(host ? other.may_hold(name) : other.may_hold_any_of(clients_in(edition.use)))) continue;
     if (host && other.scopes.empty()) return std::nullopt;
@@ -214,7 +248,8 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
     const std::string_view key = key_in(other.use, request.fields);
     const bool has_other_key = key != request.key && key_in(edition.use, request.fields) == request.key;
     for (const config::KeyScope& rule : other.scopes)
-      add(rule, 0, other.always_claims, &other, has_other_key ? key.substr(0, kMaxKeyBytes) : "");
+      add(rule, 0, other.always_claims || (is_unknown && other.is_near), &other,
+          has_other_key ? key.substr(0, kMaxKeyBytes) : "");
   }
   return scopes;
 }

@@ -89,7 +89,18 @@ void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
     if (failure) progress->failures[key] = *failure;
     if (--progress->left == 0) progress->on_done(progress->failures);
   };
-  for (const KeyChange& change : changes) std::make_shared<Resolver>(gateway, change, gather)->take_step();
+  const auto begin = [&gateway, changes, gather](bool are_uses_kept) {
+    for (const KeyChange& change : changes) {
+      are_uses_kept ? std::make_shared<Resolver>(gateway, change, gather)->take_step()
+                    : gather(change.attempts.front().key, kNotStored);
+    }
+  };
+  std::optional<Duration> oldest;
+  for (const KeyChange& change : changes) {
+    if (change.resolution.state != State::released)
+      oldest = std::max<Duration>(oldest.value_or(0s), leading_attempt(change.attempts)->time_s * 1s);
+  }
+  oldest ? mark_ended_uses(gateway.claimant(), *oldest, begin) : begin(true);
 }
 
 }  // namespace seawall::ledger

@@ -23,10 +23,11 @@ std::uint64_t in_ms(Duration span) {
   return span / 1ms;
 }
 
-/// An owner renews a running claim, and the redirects that lead to it, by sending them again. A copy that is
-/// only a little younger is no news, or voters would pass it round for ever.
-bool renews(const Attempt& copy, const Attempt& known) {
-  return copy.state == known.state && copy.time_s - known.time_s >= kRenewalPeriod / 2s &&
+/// An owner renews a running claim, and the records that lead to it, by sending them again. A copy that is
+/// only a little younger is no news, or voters would pass it round for ever. But a use's mark must not lag.
+bool renews(const Attempt& copy, const Attempt& known, Via via) {
+  const std::int64_t margin_s = via == Via::owner && known.is_supplied() ? 1 : kRenewalPeriod / 2s;
+  return copy.state == known.state && copy.time_s - known.time_s >= margin_s &&
          (known.state == State::claimed || (known.state == State::done && known.is_supplied()));
 }
 
@@ -93,8 +94,7 @@ Attempts& Book::load(const Key& key) {
 }
 
 bool Book::reuses_key(const Attempt& later, const Attempt& outcome) const {
-  return later.holds_key() && !later.is_supplied() && outcome.holds_key() && !outcome.is_open() &&
-         later.time_s - outcome.time_s >= retention_ / 1s;
+  return ledger::reuses_key(later, outcome, (later.time_s - outcome.time_s) * 1s, retention_);
 }
 
 // An attempt that was sent had won, so a quorum had forgotten the key. A bare claim proves nothing.
@@ -138,7 +138,7 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   auto* known = std::ranges::find_if(attempts, [&](const Attempt& one) { return one.is_same(attempt); });
   const bool had_answer = known != attempts.end() && known->state == State::answered;
   const bool lacked_note = known != attempts.end() && known->is_open() && known->blob == storage::kNoBlob;
-  const bool is_renewed = known != attempts.end() && renews(stored, *known);
+  const bool is_renewed = known != attempts.end() && renews(stored, *known, via);
   if (is_renewed) known->time_s = stored.time_s;
   Attempt* changed = merge_attempt(attempts, stored, via);
   if (is_renewed) changed = known;
@@ -480,16 +480,23 @@ std::optional<Book::Specimen> Book::specimen() {
   return std::nullopt;
 }
 
+bool Book::should_have_answer(const Attempt& stored) const {
+  return stored.blob < storage::kFiller && stored.blob >= store_.blobs_begin() &&
+         stored.state == State::answered;
+}
+
+bool Book::misses_answer(const Key& key) {
+  return std::ranges::any_of(load(key),
+                             [this](const Attempt& one) { return should_have_answer(one) && !blob(one); });
+}
+
 bool Book::misses_answers() {
   constexpr Position kSteps = 128;  // each is this part of the way from the log's end
   for (Position back = 1; back <= store_.end() - store_.begin(); back += 1 + back / kSteps) {
     const storage::Record record = store_.read(store_.end() - back, 1).front();
     if (record.blob >= storage::kFiller || record.blob < store_.blobs_begin()) continue;
     // A later record may have put it right.
-    for (const Attempt& attempt : load(record.key)) {
-      if (attempt.state == State::answered && attempt.blob >= store_.blobs_begin() && !blob(attempt))
-        return true;
-    }
+    if (misses_answer(record.key)) return true;
   }
   return false;
 }

@@ -117,6 +117,8 @@ class Book {
   /// The newest that it finds. It tries the last records, a sample of the rest, and the open keys. Call it
   /// when the book has just been committed.
   std::optional<Specimen> specimen();
+  [[nodiscard]] bool should_have_answer(const Attempt& stored) const;
+  bool misses_answer(const Key& key);
   /// Whether an answer that should be there cannot be read. It tries some of every age, so it finds a file
   /// that has gone, and seldom one bad bit. Call it when the book has just been opened.
   bool misses_answers();
@@ -127,7 +129,7 @@ class Book {
 
   /// Whether it has expired by the wall clock, and so perhaps at the other voters.
   [[nodiscard]] bool is_overdue(const Attempt& stored) const { return has_expired(now_s_ - stored.time_s); }
-  /// Whether `later` holds the key, and came so long after that outcome that it may be a new use of the key.
+  [[nodiscard]] std::int32_t age_by_wall_clock(const Attempt& stored) const { return now_s_ - stored.time_s; }
   [[nodiscard]] bool reuses_key(const Attempt& later, const Attempt& outcome) const;
 
   [[nodiscard]] const OpenKeys& open_keys() const { return open_; }

@@ -61,6 +61,14 @@ void Follower::set_layout(const Layout& layout) {
   next_poll_ = {};
 }
 
+void Follower::copy_answers_again(Range range) {
+  answers_complete_[range] = {};
+  for (auto& [node, source] : sources_) {
+    owe_answers(source.places[range], {}, {});
+    source.places[range].answers = {};
+  }
+}
+
 // An `until` of no run is the log's end, wherever that is by then.
 void Follower::owe_answers(Place& place, TermNumber from, Position until) {
   if (!std::exchange(place.owes_answers, true)) {

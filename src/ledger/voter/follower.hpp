@@ -33,6 +33,8 @@ class Follower {
   std::vector<std::pair<NodeId, Pull>> poll(Instant now);
   /// Call it once the page's attempts are in the book.
   void handle_page(NodeId from, const Page& page, const Wants& wants, Instant now);
+  /// Reads every answer of the range again.
+  void copy_answers_again(Range range);
   /// Pulls and pages may have been lost.
   void handle_session(NodeId source);
 

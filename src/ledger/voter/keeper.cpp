@@ -1,6 +1,8 @@
 #include "ledger/voter/keeper.hpp"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "identity/profile.hpp"
 #include "ledger/wire.hpp"
@@ -13,6 +15,22 @@ using config::Role;
 constexpr Duration kSavePeriod = 1s;
 /// A disk from before these counts as one that no keeper remembers.
 constexpr int kMaxOtherLogs = 8;
+constexpr Duration kLongestSave = 1min;
+
+/// Each save makes a new file, so one that is younger than its content is a copy. A snapshot of a whole file
+/// system leaves no such trace.
+bool is_copy(const Path& file, const Reaches& content) {
+  struct statx times{};
+  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME, &times) != 0 ||
+      (times.stx_mask & STATX_BTIME) == 0)
+    return false;
+  const auto span = [](const statx_timestamp& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; };
+  const auto born = span(times.stx_btime);
+  // Some file systems round the time of a write down to seconds.
+  const Duration rounding = times.stx_mtime.tv_nsec == 0 ? 2s : 0s;
+  return born > span(times.stx_mtime) + rounding ||
+         (content.unix_s() != 0 && born > content.unix_s() * 1s + kLongestSave);
+}
 
 }  // namespace
 
@@ -25,6 +43,13 @@ Keeper::Keeper(node::Node& node)
   const auto stored = parse<Reaches>(std::filesystem::exists(file_) ? read_file(file_) : "");
   if (!stored || stored->authority() != authority_) return;
   for (const Reach& reach : stored->reaches()) reaches_[reach.voter()] = reach;
+  if (!is_copy(file_, *stored)) return;
+  spdlog::warn("{} is a copy, so this node cannot vouch for the gateways' disks until it has heard from them",
+               file_.string());
+  for (auto& [voter, reach] : reaches_) {
+    reach.set_is_restored(true);
+    for (Reach& other : *reach.mutable_other_logs()) other.set_is_restored(true);
+  }
 }
 
 Keeper::~Keeper() {
@@ -56,6 +81,7 @@ std::string Keeper::message() const {
 Reaches Keeper::all() const {
   Reaches all;
   all.set_authority(authority_);
+  all.set_unix_s(std::time(nullptr));
   for (const auto& [voter, reach] : reaches_) {
     if (node_.config().find_member(config::NodeId{voter}) != nullptr ||
         is_recent(reach, node_.config().ledger.retention))

@@ -158,7 +158,7 @@ bool Receipts::needs_check(std::uint64_t run) const {
 
 bool Receipts::is_forgotten(const Voter::Status& voter) const {
   const auto remembers = [this](const auto& kept) {
-    return !nodes_.local.contains(kept.first) && !kept.second.runs().empty();
+    return !nodes_.local.contains(kept.first) && !kept.second.runs().empty() && !kept.second.is_restored();
   };
   return expects_reach_ && needs_check(voter.run) && std::ranges::none_of(voter.kept, remembers);
 }

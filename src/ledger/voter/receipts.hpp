@@ -49,7 +49,8 @@ class Receipts {
   }
   /// The keepers that may yet show the disk of the voter's present run to be old.
   [[nodiscard]] std::set<NodeId> awaited(const Voter::Status& voter) const;
-  /// Whether every keeper that has been heard has lost what it knew of this disk, and so proves nothing.
+  /// Whether every keeper that has been heard has lost what it knew of this disk, or has it only from a
+  /// backup.
   [[nodiscard]] bool is_forgotten(const Voter::Status& voter) const;
 
  private:

@@ -49,10 +49,11 @@ std::string withdraw_votes(std::string_view reply) {
 
 Voter::Run::Run(Member fresh, storage::Store& store, const Settings& settings, Instant now)
     : book(store, fresh.run, settings.retention, now, mark_of(settings.earlier), settings.unix_time()),
-      misses_answers(book.misses_answers()),
+      misses_answers(book.misses_answers() ? ~RangeSet() : RangeSet()),
       self{fresh.node, book.end().run()},
-      follower(self, misses_answers ? without_answers(book.progress()) : book.progress(), fresh.run),
-      server(book, follower, settings.page_bytes) {}
+      follower(self, misses_answers.any() ? without_answers(book.progress()) : book.progress(), fresh.run),
+      server(book, follower, settings.page_bytes),
+      check(book, store) {}
 
 Voter::Voter(NodeId self, std::uint64_t seed, storage::Store& store, Settings settings)
     : self_(self),
@@ -117,12 +118,16 @@ void Voter::check_reaches() {
 // Pages are made after the commit, and name the term that we are in by then. So a vote is either in the log
 // that a reader is given, or it is cast in that term or a later one.
 Letters Voter::work(std::span<const LetterView> inputs, Instant now, bool more_follows) {
-  auto& [book, misses_answers, self, follower, server] = *run_;
+  auto& [book, misses_answers, self, follower, server, check] = *run_;
   book.set_time(now, settings_.unix_time());
   book.set_retention(settings_.retention);
   book.set_answer_retention(settings_.answer_retention);
   follower.set_answer_retention(std::min(settings_.answer_retention, settings_.retention));
   full_ = !store_.has_room();
+  if (const RangeSet damaged = check.go_on(now); damaged.any()) {
+    misses_answers |= damaged;
+    for (const Range range : ranges_in(damaged)) follower.copy_answers_again(range);
+  }
   Letters outputs;
   outputs.reserve(inputs.size());
   ahead_ = {.letters = inputs};
@@ -233,7 +238,8 @@ Follower::Wants Voter::copy_page(std::string_view items) {
       specimen_ = std::make_shared<Book::Specimen>(Book::Specimen{item->attempt, std::string(item->blob)});
     // It costs a read, so a voter checks its own only if it has lost some, or will have the last copy.
     if (item->attempt.state == State::answered &&
-        (run_->misses_answers || layout_.open_term(range_of(item->attempt.key)).quorum == 1))
+        (run_->misses_answers[range_of(item->attempt.key)] ||
+         layout_.open_term(range_of(item->attempt.key)).quorum == 1))
       run_->book.restore_answer(item->attempt, item->blob);
     if (item->attempt.state == State::answered_elsewhere &&
         run_->book.state_of(item->attempt) == State::answered_elsewhere)
@@ -301,6 +307,7 @@ void Voter::cast_vote(const Item& ask, std::string& reply) {
   const Attempt* leading = leading_attempt(rivals_);
   for (const Attempt& rival : rivals_) {
     Attempt sent = *book.for_sending(rival);
+    if (book.is_overdue(rival)) sent.time_s = book.age_by_wall_clock(rival);
     const auto answer = &rival == leading && rival.state == State::answered ? book.blob(rival) : std::nullopt;
     if (sent.state == State::answered && !answer) sent.state = State::answered_elsewhere;
     if (answer && !may_bring(ask.attempt, *answer)) {

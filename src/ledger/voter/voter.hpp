@@ -8,6 +8,7 @@
 
 #include "base/random.hpp"
 #include "ledger/letter.hpp"
+#include "ledger/voter/answer_check.hpp"
 #include "ledger/voter/bookmark.hpp"
 #include "ledger/voter/log_server.hpp"
 #include "ledger/wire.hpp"
@@ -77,10 +78,11 @@ class Voter {
     Run(Member fresh, storage::Store& store, const Settings& settings, Instant now);
 
     Book book;
-    bool misses_answers;
+    RangeSet misses_answers;
     Member self;
     Follower follower;
     LogServer server;
+    AnswerCheck check;
   };
 
   /// The items of a step whose keys have yet to be prefetched.

@@ -18,4 +18,7 @@ bool is_usual_credential(const Field& field);
 /// False for what a client sends that has no token, such as "Bearer null".
 bool holds_token(const Field& field);
 
+/// The public key within a certificate's DER, or empty.
+std::string_view public_key_in(std::string_view certificate);
+
 }  // namespace seawall::proxy

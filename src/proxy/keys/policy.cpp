@@ -180,6 +180,7 @@ Keyed KeyPolicy::describe(const Head& request, const Sender& sender, std::string
   keyed.key = without_quotes(*request.find(name));
   keyed.edition = edition_;
   keyed.holders = holders_of(sender);
+  if (sender.certificate) keyed.holders.front().public_key = public_key_in(sender.certificate->der);
   keyed.account = account_.of(request, first_holder(keyed.holders));
   keyed.fields = possible_account_fields(request);
   set_credentials(keyed, request, sender, name, removed);
