@@ -20,6 +20,8 @@ constexpr Duration kForcingTime = 10s;
 constexpr Duration kLongestStart = 120s;
 /// A controller whose etcd does not start from its disk seems absent for this long, so that another may try.
 constexpr Duration kSilence = 15s;
+/// Two files of etcd's log. With less, a failure may be for want of room.
+constexpr std::uintmax_t kEnoughRoomBytes = 128 << 20;
 constexpr Duration kProbeInterval = 1s;
 /// Longer than etcd takes to give up on one read.
 constexpr Duration kProbePatience = 10s;
@@ -210,7 +212,18 @@ void Member::follow_absences(Instant now) {
   if (has_changed || status_ || serving_peer(now)) last_unstalled_ = now;
 }
 
+bool Member::has_room() const {
+  std::error_code unknown;
+  return space(node_.directories().state, unknown).available >= kEnoughRoomBytes;
+}
+
+void Member::fall_silent() {
+  silent_until_ = Clock::now() + kSilence;
+  awaits_room_ = !has_room();
+}
+
 void Member::step(Instant now) {
+  if (awaits_room_ && now < silent_until_ && has_room()) silent_until_ = now;
   follow_absences(now);
   attempt([&] { advance(now); });
   send_beacons();
@@ -224,7 +237,7 @@ void Member::attempt(const std::function<void()>& action) {
   } catch (const std::runtime_error& error) {
     spdlog::error("the store: {}", error.what());
     next_step_ = Clock::now() + kRetryPause;
-    silent_until_ = Clock::now() + kSilence;
+    fall_silent();
     if (!etcd_) own_.phase = Phase::waiting;
   }
 }
@@ -280,7 +293,7 @@ void Member::watch_etcd(Instant now) {
   } else {
     return;
   }
-  if (is_resuming) silent_until_ = now + kSilence;
+  if (is_resuming) fall_silent();
   next_step_ = now + kRetryPause;
   stop_etcd();
 }

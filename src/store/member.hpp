@@ -76,6 +76,8 @@ class Member {
   void send_beacons();
   void ask_gateways(Instant now);
   void follow_absences(Instant now);
+  [[nodiscard]] bool has_room() const;
+  void fall_silent();
   void step(Instant now);
   void advance(Instant now);
   void watch_etcd(Instant now);
@@ -123,6 +125,7 @@ class Member {
   Instant next_tending_;
   Instant force_until_;
   Instant resume_by_;
+  bool awaits_room_ = false;  ///< Its silence ends as soon as its disk has some.
   Instant silent_until_;
   std::uint64_t stops_ = 0;
   bool is_busy_ = false;
