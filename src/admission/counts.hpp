@@ -58,6 +58,8 @@ class Counts {
   static constexpr Gauge unread_for(size_t service) { return in_flight_for(service) + 1; }
   static constexpr Gauge unread_lasting_for(size_t service) { return in_flight_for(service) + 2; }
   static constexpr Gauge held_back_for(size_t service) { return in_flight_for(service) + 3; }
+  /// Partners' requests that are held back or in flight.
+  static constexpr Gauge partners_for(size_t service) { return in_flight_for(service) + 4; }
   /// The part of a gauge that one source or route holds. It includes any others with the same hash, which
   /// outsiders cannot work out.
   [[nodiscard]] Gauge part_of(Gauge whole, std::uint64_t holder) const;
@@ -114,6 +116,7 @@ class Counts {
     Bucket asked;  ///< At `max_rps`.
     Bucket surplus;
     std::atomic<Instant> flooded_until;
+    std::atomic<int> partners_granted;  ///< Since the supervisor last looked.
     PermitPool granted;  ///< The places in `rate`.
   };
 
@@ -176,7 +179,7 @@ class Counts {
 
  private:
   static constexpr Gauge kFirstOfServices = kWaiting + 1 + kWeights;
-  static constexpr size_t kOfEachService = 4;
+  static constexpr size_t kOfEachService = 5;
   static constexpr Gauge kFirstOfHolders = kFirstOfServices + kOfEachService * kServices;
   static constexpr int kHolderBits = 12;
   /// One for each gauge below kUnread, one for all in_flight_for(), and one for all unread_for().

@@ -195,7 +195,8 @@ void Shard::request(Request request, Decision screened, OnDecision on_decision, 
   if (counts_[Counts::waiting_with(weight)] == 0 && turn_of(weight, now) <= now) {
     if (const auto limit = held_back_.obstacle(request, weight, now))
       return hold_back(*limit, {request, weight, screened.deadline, now, std::move(on_decision)}, now);
-    if (try_take_permit(request, weight, now)) return on_decision(grant(request, weight, now));
+    if (try_take_permit(request, weight, now))
+      return grant({request, weight, screened.deadline, now, std::move(on_decision)}, now);
   }
   // While nobody gets a permit its service's limit is not reached, and a whole flood would join the queue.
   if (request.is_in_flood && !request.exempt &&
@@ -319,8 +320,10 @@ bool Shard::may_leave(const Request& request, Weight weight, Instant now) const 
 }
 
 Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
-  // A light one that waits alone makes nobody late, and its permit may take a whole second to cool.
-  const bool is_alone = waiter.weight < kHeavy && counts_[Counts::kWaiting] == 1;
+  // While most permits are unread, one burst takes the rest for a whole second. A light request that waits
+  // alone then makes nobody late.
+  const bool is_alone = waiter.weight < kHeavy && counts_[Counts::kWaiting] == 1 &&
+                        counts_[Counts::kUnread] > counts_.limit.own / 2;
   if (is_excess(waiter.request, waiter.weight) && !is_alone)
     return std::min(waiter.deadline, waiter.since + (waiter.weight < kHeavy ? kLightWait : kShortWait));
   const Instant leaves = std::min(waiter.deadline - kDetourTime - kTickPeriod, waiter.since + kShortWait);
@@ -372,17 +375,22 @@ void Shard::hold_back(const Limits::Row& limit, Queue::Waiter waiter, Instant no
   held_back_.push(limit.line, std::move(waiter), now);
 }
 
-Decision Shard::grant(Request request, Weight weight, Instant now) {
+void Shard::grant(Queue::Waiter waiter, Instant now) {
+  Request& request = waiter.request;
+  const Weight weight = waiter.weight;
   if (const bool lacks = lacks_application(request); lacks || !limits_.try_enter(request, now)) {
     return_unused(request);
-    return bar(request, weight, lacks ? Kind::no_application : Kind::busy);
+    if (lacks) return waiter.on_decision(bar(request, weight, Kind::no_application));
+    const Line line{Limit::in_flight, request.service};  // another shard was quicker
+    return held_back_.push(line, std::move(waiter), now);
   }
   const Duration pace = from_seconds(1 / (kPace * std::max(counts_.permits(now), 1)));
   counts_.paced_until =
       std::min(std::max(counts_.paced_until.load(), now) + pace, now + 3 * bunch_for(counts_.permits(now)));
   if (std::exchange(request.is_in_flood, false)) count_demand(request, weight, 1);
   ++counters_.granted;
-  return {.weight = weight, .move_client = !request.guest && count_served(request, weight), .granted = now};
+  waiter.on_decision(
+      {.weight = weight, .move_client = !request.guest && count_served(request, weight), .granted = now});
 }
 
 bool Shard::count_served(const Request& request, Weight weight) {
@@ -484,9 +492,10 @@ bool Shard::serve_overdue(Instant now) {
   waiter.request.spent = kLongWait;
   if (limit) {
     hold_back(*limit, std::move(waiter), now);
+  } else if (has_permit) {
+    grant(std::move(waiter), now);
   } else {
-    waiter.on_decision(has_permit ? grant(waiter.request, 0, now)
-                                  : turn_away(waiter.request, 0, Kind::over_cap));
+    waiter.on_decision(turn_away(waiter.request, 0, Kind::over_cap));
   }
   return true;
 }
@@ -498,7 +507,7 @@ bool Shard::serve_held_back(Instant now) {
   const Weight weight = waiter->weight;
   const auto limit = held_back_.obstacle(request, weight, now);
   if (!limit && turn_of(weight, now) <= now && try_take_permit(request, weight, now)) {
-    waiter->on_decision(grant(request, weight, now));
+    grant(std::move(*waiter), now);
   } else if (now >= turn_of_held_back(now)(*waiter, false)) {
     request.spent = kLongWait - (waiter->deadline - now);
     waiter->on_decision(bar(request, weight, limit ? limit->refusal : Kind::busy));
@@ -519,8 +528,7 @@ bool Shard::serve_queue(Instant now) {
       return true;
     }
     if (try_take_permit(request, rank, now)) {
-      const Queue::Waiter waiter = queue_.pop(weight, newest);
-      waiter.on_decision(grant(waiter.request, weight, now));
+      grant(queue_.pop(weight, newest), now);
       return true;
     }
   }

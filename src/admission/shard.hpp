@@ -121,7 +121,7 @@ class Shard {
   /// False if none is free for that weight.
   bool try_take_permit(const Request& request, Weight weight, Instant now);
   /// For one that has just taken its permit.
-  Decision grant(Request request, Weight weight, Instant now);
+  void grant(Queue::Waiter waiter, Instant now);
   /// Adds to its histories. True if its client should move.
   bool count_served(const Request& request, Weight weight);
   /// A detour if there is one, unless it is the cap that refuses. Otherwise that refusal.

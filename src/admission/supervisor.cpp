@@ -264,13 +264,16 @@ void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function
         {holds ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns())), has_bequeathed});
     place += id < self_ && !has_bequeathed ? 1 : 0;
   }
-  limit.portion = limit.division.update({limit.whole, limit.home, siblings, place}, part, held, waiting, now);
+  limit.portion = limit.division.update({limit.whole, limit.home, siblings, place, limit.for_partners}, part, held, waiting, now);
 }
 
-void Supervisor::divide_limits(Instant now) {
+void Supervisor::divide_limits(Duration elapsed, Instant now) {
   for (Service& service : services_) {
     Counts::Service& shared = counts_.services[service.number];
     const int waiting = counts_[Counts::held_back_for(service.number)];
+    service.partners_rate.add(shared.partners_granted.exchange(0) / std::max(to_seconds(elapsed), 1e-3), elapsed);
+    service.in_flight.for_partners = std::max(counts_[Counts::partners_for(service.number)], 0);
+    service.rate.for_partners = service.in_flight.for_partners + static_cast<int>(service.partners_rate.value / kBusyLoad);
     if (service.rate.whole > 0) shared.granted.advance(now);
     divide(service.rate, shared.rate, [&] { return shared.granted.held(); }, waiting, now);
     divide(
@@ -481,7 +484,7 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   counts_.pool.advance(now);
   const bool sheds = since_tick_.sheds;
   const Tick tick = measure(now - std::exchange(last_tick_, now));
-  divide_limits(now);
+  divide_limits(tick.elapsed, now);
   const Report own = own_report(now);
   std::map<size_t, Load> origins{{origin_, Load(own)}};
   for (const auto& [id, peer] : peers_) {

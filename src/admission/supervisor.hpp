@@ -104,6 +104,7 @@ class Supervisor {
     int whole = 0;
     int home = 0;
     Division division;
+    int for_partners = 0;
     Duration outlasts_silence = 1s;  ///< For so long a silent sibling may go on holding its places.
     Portion portion;
   };
@@ -114,6 +115,7 @@ class Supervisor {
     bool is_passthrough = false;
     OwnLimit in_flight;
     OwnLimit rate;
+    Average partners_rate;
     double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
   };
 
@@ -124,7 +126,7 @@ class Supervisor {
   Tick measure(Duration elapsed);
   void divide(OwnLimit& limit, Counts::Part& part, const std::function<int()>& held, int waiting,
               Instant now);
-  void divide_limits(Instant now);
+  void divide_limits(Duration elapsed, Instant now);
   void add_claims(Report& report) const;
   /// Whether its own limits leave room for other origins' clients.
   [[nodiscard]] bool has_places(size_t service) const;

@@ -4,7 +4,9 @@
 
 **Cause.** After a burst, demand counts as excess for a while, and a light request then waits only 0.8 s. If the burst's last permits were all taken at once, the next comes free after a whole second.
 
-**Fix.** The short wait keeps a queue from making everybody late. So it no longer applies to a request that waits alone.
+**Fix.** The short wait keeps a queue from making everybody late. So it no longer applies to a request that waits alone while most permits are unread.
+
+**Failed try.** Sparing every request that waits alone. Three simulations then missed their bounds on lateness and on the use of the cap.
 
 **Cost.** Such a request may wait 1.5 s for its refusal.
 

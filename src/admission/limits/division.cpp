@@ -26,9 +26,10 @@ void fill(std::vector<int>& parts, const std::vector<int>& ceilings, int whole) 
   }
 }
 
-/// Max-min fair, with even parts of what nobody needs.
-std::vector<int> fair_parts(const std::vector<int>& needs, int whole) {
+/// Max-min fair, first among partners, with even parts of what nobody needs.
+std::vector<int> fair_parts(const std::vector<int>& for_partners, const std::vector<int>& needs, int whole) {
   std::vector<int> parts(needs.size());
+  fill(parts, for_partners, whole);
   fill(parts, needs, whole);
   const size_t left = whole - std::reduce(parts.begin(), parts.end());
   for (size_t i = 0; i < parts.size(); ++i) parts[i] += static_cast<int>((left + i) / parts.size());
@@ -59,6 +60,7 @@ Portion Division::update(const Terms& terms, Counts::Part& part, const std::func
     return static_cast<int>(std::min<std::uint32_t>(count, terms.whole));
   };
   std::vector<int> needs;
+  std::vector<int> for_partners;
   std::vector<int> claims;  // They begin with what each holds, which nobody else can have.
   int unclaimed = terms.whole;
   int heard = terms.whole;
@@ -73,6 +75,7 @@ Portion Division::update(const Terms& terms, Counts::Part& part, const std::func
       held_by_absent += bounded(claim.held());
     } else {
       needs.push_back(bounded(claim.needed()));
+      for_partners.push_back(bounded(claim.for_partners()));
       claims.push_back(bounded(claim.held()));
     }
     unclaimed = std::max(unclaimed - bounded(answers ? claim.claimed() : claim.held()), 0);
@@ -80,13 +83,14 @@ Portion Division::update(const Terms& terms, Counts::Part& part, const std::func
   }
   const int held_elsewhere = std::reduce(claims.begin(), claims.end(), held_by_absent);
   needs.insert(needs.begin() + static_cast<std::ptrdiff_t>(terms.place), need);
+  for_partners.insert(for_partners.begin() + static_cast<std::ptrdiff_t>(terms.place), terms.for_partners);
   claims.insert(claims.begin() + static_cast<std::ptrdiff_t>(terms.place), held());
 
   int claimed = terms.home;
   const int attainable = std::min(knows_all ? terms.whole : terms.home, terms.whole - held_elsewhere);
   if (knows_all) {
     const int divided = std::max(terms.whole - held_by_absent, 0);
-    const std::vector<int> fair = fair_parts(needs, divided);
+    const std::vector<int> fair = fair_parts(for_partners, needs, divided);
     fill(claims, fair, divided);
     claimed = std::min(claims[terms.place], fair[terms.place]);
   }
@@ -100,6 +104,7 @@ Portion Division::update(const Terms& terms, Counts::Part& part, const std::func
   past_.push_back({now, needed, claimed});
   claim_.set_held(held_here);
   claim_.set_needed(need);
+  claim_.set_for_partners(terms.for_partners);
   claim_.set_claimed(claimed);
   return {.whole = terms.whole,
           .usable = usable,

@@ -26,8 +26,9 @@ class Division {
     int whole = 0;  ///< 0 for no limit.
     int home = 0;   ///< The even part, to which it keeps while any sibling does not answer.
     std::span<const Sibling> siblings;
-    size_t place =
-        0;  ///< This gateway's among those that have not bequeathed, in an order on which all agree.
+    /// This gateway's among those that have not bequeathed, in an order on which all agree.
+    size_t place = 0;
+    int for_partners = 0;  ///< The places that its partners need, which go before all others.
   };
 
   /// Tells the shards their part. `held` counts the places that they hold at the moment.

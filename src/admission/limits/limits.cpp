@@ -150,6 +150,7 @@ bool Limits::try_enter(const Request& request, Instant now) {
                     (!has_rate || own.granted.held() <= usable(own.rate, now));
   if (has_rate) fits ? own.granted.cool(now + kTimeToArrive) : own.granted.give_back();
   if (!fits) count_in_flight(request, -1);
+  if (fits && has_rate && request.exempt) ++own.partners_granted;
   return fits;
 }
 
@@ -160,6 +161,7 @@ void Limits::note_arrival(const Request& request, Instant now) {
 
 void Limits::count_in_flight(const Request& request, int change) {
   counts_.add(shard_, Counts::in_flight_for(request.service), request.source.value, change);
+  if (request.exempt) counts_.add(shard_, Counts::partners_for(request.service), change);
   if (request.kind != Request::Kind::upload) return;
   counts_.add(shard_, Counts::kUploads, request.source.value, change);
   if (!request.is_uploaded) counts_.add(shard_, Counts::kUnfinishedUploads, request.source.value, change);
