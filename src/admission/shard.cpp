@@ -320,11 +320,7 @@ bool Shard::may_leave(const Request& request, Weight weight, Instant now) const 
 }
 
 Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
-  // While most permits are unread, one burst takes the rest for a whole second. A light request that waits
-  // alone then makes nobody late.
-  const bool is_alone = waiter.weight < kHeavy && counts_[Counts::kWaiting] == 1 &&
-                        counts_[Counts::kUnread] > counts_.limit.own / 2;
-  if (is_excess(waiter.request, waiter.weight) && !is_alone)
+  if (is_excess(waiter.request, waiter.weight))
     return std::min(waiter.deadline, waiter.since + (waiter.weight < kHeavy ? kLightWait : kShortWait));
   const Instant leaves = std::min(waiter.deadline - kDetourTime - kTickPeriod, waiter.since + kShortWait);
   const bool can_leave = now < waiter.deadline - kDetourTime && find_detour(waiter.request, waiter.weight, 0);
@@ -332,6 +328,15 @@ Instant Shard::deadline(const Queue::Waiter& waiter, Instant now) const {
 }
 
 // In proportion to their room, so that the shards of all gateways do not fall on one.
+// While most permits are unread, one burst takes the rest for a whole second. A light request that waits
+// alone for one of those makes nobody late.
+Instant Shard::deadline_of_first(Weight weight, Instant now) const {
+  const bool is_alone =
+      weight < kHeavy && counts_[Counts::kWaiting] == 1 && counts_[Counts::kUnread] > counts_.limit.own / 2;
+  const Queue::Waiter& first = queue_.front(weight);
+  return is_alone && is_excess(first.request, weight) ? first.deadline : deadline(first, now);
+}
+
 std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, double draw) const {
   // A source that keeps connecting is spread by the sites already, and need not be led to the last permits.
   const Allowance::Service& service = terms(request.service);
@@ -533,7 +538,7 @@ bool Shard::serve_queue(Instant now) {
     }
   }
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1)) {
-    if (deadline(queue_.front(weight), now) > now) continue;
+    if (deadline_of_first(weight, now) > now) continue;
     Queue::Waiter waiter = queue_.pop(weight);
     waiter.request.spent = kLongWait - (waiter.deadline - now);
     const bool leaves = may_leave(waiter.request, weight, now);
@@ -554,7 +559,7 @@ std::optional<Instant> Shard::next_wake(Instant now) const {
   if (waiting() == held_back_.size()) return wake;
   Instant earliest = overdue_.size() > 0 ? overdue_.front(0).deadline : Instant::max();
   for (Weight weight = queue_.lightest(); weight < kWeights; weight = queue_.lightest(weight + 1))
-    earliest = std::min(earliest, deadline(queue_.front(weight), now));
+    earliest = std::min(earliest, deadline_of_first(weight, now));
   Instant turn = turn_of(overdue_.size() > 0 ? 0 : next_turn(now).rank, now);
   // Other shards free permits without telling.
   if (turn == Instant::max()) turn = std::min(counts_.pool.free_at(1, now + kLookAgain), now + kLookAgain);

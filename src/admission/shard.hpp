@@ -106,6 +106,7 @@ class Shard {
   [[nodiscard]] bool may_leave(const Request& request, Weight weight, Instant now) const;
   /// When a waiting request is sent elsewhere, or refused.
   [[nodiscard]] Instant deadline(const Queue::Waiter& waiter, Instant now) const;
+  [[nodiscard]] Instant deadline_of_first(Weight weight, Instant now) const;
   [[nodiscard]] std::optional<NodeId> find_detour(const Request& request, Weight weight, double draw) const;
 
   /// Whether it should be turned away, and not wait for that limit.
