@@ -156,10 +156,12 @@ def test_the_cap_holds_when_a_gateway_restarts_while_one_of_a_servers_processes_
     require(until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), "permits stayed held")
 
 
+@pytest.mark.parametrize("frozen", ["process", "server"])
 @pytest.mark.parametrize("then_supervisor", [False, True])
-def test_the_cap_holds_when_shards_die_one_by_one_beside_a_frozen_server(then_supervisor):
-    mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081))], extra="[gateway]\nworkers = 4\n")
-    server, _ = Server("threads"), Server("threads", 8081)
+def test_the_cap_holds_when_shards_die_one_by_one_beside_a_frozen_server(frozen, then_supervisor):
+    mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081) if frozen == "server" else (8080,))],
+                extra="[gateway]\nworkers = 4\n" + "[gateway.service.payments]\nexpect_continue = true\n" * (frozen == "process"))
+    server, _ = Server("threads" if frozen == "server" else "forked"), Server("threads", 8081)
     mesh.up()
     with excess_demand(20):
         time.sleep(3)
@@ -175,7 +177,7 @@ def test_the_cap_holds_when_shards_die_one_by_one_beside_a_frozen_server(then_su
         time.sleep(10)
         server.thaw()
     assert fullest_second() <= CAP
-    assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20)
+    assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), sh("ss -tano", "a1") + sh("ss -tano", "app-a")
 
 
 @pytest.mark.parametrize("reboots", [False, True])

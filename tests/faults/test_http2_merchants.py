@@ -85,8 +85,9 @@ def test_a_merchant_whose_pool_finds_the_mesh_full_is_not_banned():
 
 
 @pytest.mark.slow
-def test_a_bot_that_answers_each_refusal_with_a_stream_is_banned():
+@pytest.mark.parametrize("streams", [1, 2, 4])
+def test_a_bot_that_answers_each_refusal_with_a_stream_is_banned(streams):
     mesh = start_full(120)
     Path("bot.js").write_text(BOT)
-    spawn("bot", f"env NODE_EXTRA_CA_CERTS=tls.pem node bot.js https://{SERVICE} 2", "client")
+    spawn("bot", f"env NODE_EXTRA_CA_CERTS=tls.pem node bot.js https://{SERVICE} {streams}", "client")
     assert until(lambda: any("banning 198.51.100.7 " in line for line in bans(mesh)), 120)
