@@ -91,3 +91,26 @@ def test_a_certified_payment_stays_known_at_another_default_when_its_service_giv
     mesh.reload()
     retry = served(mesh, 0, identity="merchant").ask(key="order").label
     assert mesh.runs("order") == 1, retry
+
+
+@pytest.mark.parametrize("order", [1, -1], ids=["same", "reversed"])
+def test_a_footprint_is_found_whatever_the_order_of_key_headers(order):
+    secure, authority = {"port": 443, "tls": "tls"}, certificate("merchants", authority=True)
+    certificate("merchant", "merchants")
+    mesh = Mesh(services=[Service("open", **secure), Service(address=SECOND, lines=f'client_ca = "{authority}"', **secure)],
+                extra=f"[gateway.service.open]\nkey_headers = {['Idempotency-Key', 'PayPal-Request-Id'][::order]}\n").up()
+    before, after = (served(mesh, service, identity="merchant") for service in (1, 0))
+    payment = {"key": "order", "headers": {"PayPal-Request-Id": "request"}}
+    require(until(lambda: before.ask(**payment).status == 200, 10), "the payment failed")
+    retry = after.ask(**payment).label
+    assert mesh.runs("order") == 1, retry
+
+
+def test_a_certified_payment_is_not_told_to_take_a_new_key_where_another_has_its_key():
+    secure, authority = {"port": 443, "tls": "tls"}, certificate("merchants", authority=True)
+    certificate("merchant", "merchants")
+    mesh = Mesh(services=[Service("open", **secure), Service(address=SECOND, lines=f'client_ca = "{authority}"', **secure)]).up()
+    before, after = (served(mesh, service, identity="merchant") for service in (1, 0))
+    require(until(lambda: before.ask(key="order").status == 200, 10), "the payment failed")
+    require(after.ask(key="order", body=b"another's").status == 200, "the other payment failed")
+    assert after.ask(key="order").label == "409 key_answer_withheld"

@@ -65,10 +65,22 @@ bool may_pass(const Scope& scope, const Decision& decision) {
          (scope.clash == Clash::same_host ? rivals.have_other_host : rivals.are_unrelated);
 }
 
-bool needs_footprints(const KeyEditions::Edition& edition, std::string_view host) {
-  return std::ranges::any_of(edition.others, [&](const OtherScopes& other) {
-    return other.may_have_footprint(config::host_in(host));
-  });
+/// The request's key under another use, if another header gives it there. Otherwise empty.
+std::string_view other_key_in(const KeyUse& other, const KeyUse& own, const KeyedRequest& request) {
+  const std::string_view key = key_in(other, request.fields);
+  // The trace of a redirect has a key that is in no header.
+  return key != request.key && key_in(own, request.fields) == request.key ? key.substr(0, kMaxKeyBytes) : "";
+}
+
+/// Those under which the request may have left a footprint.
+std::set<std::string_view> footprint_keys(const KeyEditions::Edition& edition, const KeyedRequest& request) {
+  std::set<std::string_view> keys;
+  for (const OtherScopes& other : edition.others) {
+    if (!other.may_have_footprint(config::host_in(request.host))) continue;
+    const std::string_view other_key = other_key_in(other.use, edition.use, request);
+    keys.insert(other_key.empty() ? request.key : other_key);
+  }
+  return keys;
 }
 
 /// One request's claims in all its scopes.
@@ -159,8 +171,16 @@ class Search : public std::enable_shared_from_this<Search> {
       return own->keep(leave_footprint(claimant_, request_.get(), claimed_keys(), hear_of_footprints()));
     }
     if (std::exchange(stage_, Stage::reading) != Stage::reading && reads_last_) return try_new_scopes();
-    if (needs_footprints(edition_, request_.get().host) && !std::exchange(has_sought_footprints_, true))
-      return seek_footprint(claimant_, request_.get(), claimed_keys(), hear_of_footprints());
+    seek_footprints();
+  }
+
+  void seek_footprints() {
+    for (const std::string_view key : footprint_keys(edition_, request_.get())) {
+      if (!sought_footprints_.insert(key).second) continue;
+      KeyedRequest request = request_.get();
+      request.key = key;
+      return seek_footprint(claimant_, request, claimed_keys(), hear_of_footprints());
+    }
     conclude();
   }
 
@@ -180,7 +200,11 @@ class Search : public std::enable_shared_from_this<Search> {
         verdict != Verdict::proceed && verdict != Verdict::replay && verdict != Verdict::unavailable;
     if (may_be_known && reads_last_ && std::exchange(stage_, Stage::reading) != Stage::reading)
       return try_new_scopes();
-    conclude();
+    // A mismatch advises a new key, so it must not go to a client that has paid.
+    const auto mismatches = [](const Try& one) {
+      return one.decision && one.decision->verdict == Verdict::mismatch;
+    };
+    std::ranges::any_of(tries_, mismatches) ? seek_footprints() : conclude();
   }
 
   OnFootprints hear_of_footprints() {
@@ -208,7 +232,7 @@ class Search : public std::enable_shared_from_this<Search> {
   Stage stage_ = Stage::claiming;
   bool reads_last_ = false;
   bool extends_chain_ = false;
-  bool has_sought_footprints_ = false;
+  std::set<std::string_view> sought_footprints_;
 };
 
 }  // namespace
@@ -244,12 +268,9 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
     if (other.seeks_footprints || (other.is_beside && !host)) continue;
     if (!(host ? other.may_hold(name) : other.may_hold_any_of(clients_in(edition.use)))) continue;
     if (host && other.scopes.empty()) return std::nullopt;
-    // The trace of a redirect has a key that is in no header.
-    const std::string_view key = key_in(other.use, request.fields);
-    const bool has_other_key = key != request.key && key_in(edition.use, request.fields) == request.key;
     for (const config::KeyScope& rule : other.scopes)
       add(rule, 0, other.always_claims || (is_unknown && other.is_near), &other,
-          has_other_key ? key.substr(0, kMaxKeyBytes) : "");
+          other_key_in(other.use, edition.use, request));
   }
   return scopes;
 }
