@@ -43,7 +43,10 @@ TEST_F(Requests, AreCountedByWhatTheirClientsGotAndWaited) {
   ASSERT_EQ(ask(0, kGet), "answered");
   Peer client = connect(0);
   ASSERT_TRUE(outcome(meanwhile([&] { return client.ask(charge("6 EUR")); })) != "answered");
-  EXPECT_TRUE(run_until(nodes, [&] { return served()["requests"] == http::Json({1, 1, 1, 0}); })) << served();
+  const auto is_counted = [&] {
+    return served()["requests"] == http::Json({1, 0, 1, 0}) && served()["rejected"] == 1;
+  };
+  EXPECT_TRUE(run_until(nodes, is_counted)) << served();
   const std::vector<int> waits = served()["waits"];
   EXPECT_EQ(std::reduce(waits.begin(), waits.end()), 2);
   EXPECT_GE(std::reduce(waits.begin() + 6, waits.end()), 1);  // over 250 ms

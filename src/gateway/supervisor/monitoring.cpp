@@ -75,6 +75,7 @@ http::Json Supervisor::status() const {
   for (const proxy::wire::Service& service : setup_.services()) {
     const ServiceCounts counts = served(service.name());
     services[service.name()] = {{"requests", counts.requests},
+                                {"rejected", counts.rejected},
                                 {"waits", counts.waits},
                                 {"unanswered", unanswered[stable_hash(service.name())]}};
   }
