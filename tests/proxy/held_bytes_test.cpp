@@ -3,15 +3,13 @@
 #include <gtest/gtest.h>
 
 #include "proxy/worker/decoder_memory.hpp"
+#include "tests/proxy/no_admitter.hpp"
 #include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
 
-struct NoAdmitter final : Admitter {
-  std::unique_ptr<Ticket> new_ticket() override { return nullptr; }
-  std::unique_ptr<Ticket> claim_early(std::string_view, Keyed) override { return nullptr; }
-} no_admitter;
+NoAdmitter no_admitter;
 
 TEST(HeldBytes, OneSourcesAnswersLeaveRoomToHoldAndDecodeThoseOfOthers) {
   constexpr auto kByChoice = HeldBytes::Need::can_do_without;

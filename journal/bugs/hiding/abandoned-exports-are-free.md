@@ -11,4 +11,4 @@ So does the rest of a withheld response, which is only read.
 
 **Cost.** On a busy shard, long responses to one source come later, and the retry of an abandoned one gets 409 `key_running` for longer.
 
-**Test.** `test_keyed_exports_that_are_given_up_make_nobody_late` in tests/faults/test_costly_ranges.py.
+**Test.** `test_keyed_exports_that_are_given_up_make_nobody_late` in tests/faults/test_costly_ranges.py, and `PacedSearch.*`.
