@@ -39,6 +39,7 @@ class Transport final : Lane::Control {
     PathFinder path;
     Endpoint endpoint;  // a site dials from any port, so it is answered where its packets come from
     Peer peer;
+    std::uint64_t opened_ns = unix_ns();
   };
 
   struct Attempt {

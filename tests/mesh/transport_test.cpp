@@ -253,6 +253,19 @@ TEST_F(TransportTest, AfterARestartARecordedHelloGetsNoAnswerAndASiteBehindANatD
   EXPECT_THAT(answered, ElementsAre(nat));
 }
 
+TEST_F(TransportTest, AHelloThatWasLostGetsNoAnswerOnceItsSenderIsConnected) {
+  std::vector<Bytes> lost;
+  const auto lose = [&](const Endpoint&, ByteView sent) { lost.emplace_back(sent.begin(), sent.end()); };
+  Transport(identity::Profile::load(network.files.directories("site-0").config), {},
+            {.transmit = lose, .request_poll = [] {}})
+      .poll(network.now);
+  ASSERT_TRUE(connects_within(1s));
+  Lane& gateway = network["gateway-0"];
+  const Endpoint stranger = Endpoint::parse("192.0.2.66:4000").value();
+  // The network throws at a packet for an unknown address.
+  for (const Bytes& packet : lost) EXPECT_NO_THROW(gateway.receive(stranger, packet, network.now));
+}
+
 TEST_F(TransportTest, EitherEndMayRestart) {
   ASSERT_TRUE(connects_within(1s));
   int sessions = 0;
