@@ -41,7 +41,8 @@ void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
 
 void Claims::hear(NodeId node, const wire::Ask& ask) {
   claims_[node] = {{{ask.received()}, {ask.received_term()}},
-                   {{ask.once_received()}, {ask.once_received_term()}}};
+                   {{ask.once_received()}, {ask.once_received_term()}},
+                   ask.in_service()};
 }
 
 Claims::Claim Claims::claim_of(NodeId node) const {
@@ -50,13 +51,16 @@ Claims::Claim Claims::claim_of(NodeId node) const {
 }
 
 bool Claims::are_enough(const stored::State& state) const {
-  if (reached_by_majority(sites_, [&](NodeId id) { return claim_of(id).received.version; }) != Version{})
-    return true;
+  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
+  const auto vouches = [&](NodeId site) {
+    const Claim claim = claim_of(site);
+    return claim.received.version != Version{} && (claim.in_service || !was_just_forced);
+  };
+  if (2 * static_cast<size_t>(std::ranges::count_if(sites_, vouches)) > sites_.size()) return true;
   const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
   const size_t heard = std::ranges::count_if(gateways_, is_heard);
   const size_t with_rules =
       std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
-  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
   if (was_just_forced) return with_rules == gateways_.size();
   if (2 * heard <= gateways_.size() && 2 * with_rules < gateways_.size()) return false;
   const bool was_just_founded = epoch_.founded_ms != 0 && epoch_.founded_ms == epoch_.resumed_ms;

@@ -32,7 +32,8 @@ class Claims {
 
   /// Whether those that were heard would know of any acknowledged version: most sites with their rules, half
   /// of the gateways with theirs, or most gateways. While a gateway is missing, the others also need a site,
-  /// and none that remembers more. A store that was just forced needs most sites' or every gateway's rules.
+  /// and none that remembers more. A store that was just forced needs most sites' leases, or every gateway's
+  /// rules.
   [[nodiscard]] bool are_enough(const stored::State& state) const;
   /// Whether that node has a version that the log lacks. What a site only remembers is left out, since a
   /// skip for its sake would hide the loss from the nodes that are yet to return.
@@ -48,6 +49,7 @@ class Claims {
   struct Claim {
     Stamp received;
     Stamp once_received;
+    bool in_service = false;
   };
 
   [[nodiscard]] Claim claim_of(NodeId node) const;

@@ -12,7 +12,9 @@ void OwnBans::apply(const Delta& delta, Instant now) try {
   rules::PageReader reader(delta.pages.pages);
   while (const rules::Record* record = reader.next()) {
     const rules::Match& match = record->rule.match;
-    if (record->remove && match.conditions.is_any() && until_.erase(match.source) > 0)
+    // Another list's rule may take the place of the ban.
+    const bool ends_block = record->remove || record->rule.action != rules::Action::drop;
+    if (ends_block && match.conditions.is_any() && until_.erase(match.source) > 0)
       lifted_.push_back(match.source);
   }
 } catch (const Error& error) {

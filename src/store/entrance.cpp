@@ -13,6 +13,10 @@ constexpr Duration kTurn = 3s;
 
 }  // namespace
 
+bool are_most_blank(std::span<const Standing> all) {
+  return 2 * static_cast<size_t>(std::ranges::count_if(all, &Standing::is_blank)) > all.size();
+}
+
 Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Duration stalled,
                          std::optional<Extent> witnessed) {
   const auto count = [&](Phase phase) {

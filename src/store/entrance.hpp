@@ -55,6 +55,9 @@ enum class Entrance : std::uint8_t {
   rejoin,
 };
 
+/// Whether a whole quorum has lost its disks, so that no other need hold the last writes.
+bool are_most_blank(std::span<const Standing> all);
+
 /// `all` has every controller, `own` included. `stalled` is how long the same ones have been present with
 /// none serving. `witnessed` is the gateways' testimony, if there is one.
 Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Duration stalled,

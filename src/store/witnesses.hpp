@@ -64,6 +64,9 @@ class Witnesses {
   [[nodiscard]] Term highest_term() const;
   /// Nothing until a gateway has shown a mark.
   [[nodiscard]] std::optional<Epoch> newest_epoch() const;
+  [[nodiscard]] bool have_all_answered() const {
+    return !gateways_.empty() && answers().size() == gateways_.size();
+  }
   /// How far a log must go for the store to resume from it, once a majority of gateways have said.
   [[nodiscard]] std::optional<Extent> testimony(Instant stalled_since) const;
 
