@@ -80,9 +80,12 @@ class ControllerEnd::Shell {
     api::add_read_routes(routes_);
     node.add_need("the rules that its store lost: run `seawall rules restore` or `resume`",
                   [this] { return !logic_.leader() || !logic_.leader()->is_on_hold(); });
-    node.add_need("the word of half of the gateways that its store has lost no rules", [this] {
-      return !logic_.leader() || logic_.leader()->is_checked() || logic_.leader()->is_on_hold();
-    });
+    node.add_need(
+        "the word of more gateways or sites that its store has lost no rules; if they are gone, run `seawall "
+        "rules restore` or `resume`",
+        [this] {
+          return !logic_.leader() || logic_.leader()->is_checked() || logic_.leader()->is_on_hold();
+        });
     node.add_need("a rules.capacity and detailed_capacity that hold its rules, so sites are slow to start",
                   [this, &node] {
                     return !logic_.leader() || logic_.leader()->editor().fits(node.config().rules.capacity);

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <sstream>
+
 #include "mesh/mesh.hpp"
 #include "store/marks.hpp"
 #include "store/write_ahead_log.hpp"
@@ -52,7 +54,19 @@ Disk::Disk(const Path& state, std::uint64_t authority)
       data_(state / "etcd"),
       former_(state / "etcd.former"),
       replaced_(state / "etcd.replaced"),
-      discarded_(state / "etcd.discarded") {}
+      discarded_(state / "etcd.discarded"),
+      peers_file_(state / "store-peers") {
+  std::istringstream numbers(exists(peers_file_) ? read_file(peers_file_) : "");
+  for (config::NodeId peer; numbers >> peer.value;) peers_.insert(peer);
+}
+
+void Disk::note_peers(std::set<config::NodeId> peers) {
+  if (peers == peers_) return;
+  std::string lines;
+  for (const config::NodeId peer : peers) lines += fmt::format("{}\n", peer.value);
+  write_file(peers_file_, lines);
+  peers_ = std::move(peers);
+}
 
 Epoch Disk::promised() const {
   return std::max(load(promise_, authority_), load(data_ / kEpochFile, authority_));

@@ -8,6 +8,8 @@
 // So a controller that is stopped while it joins still has every write that it ever voted for.
 #pragma once
 
+#include <set>
+
 #include "base/files.hpp"
 #include "store/epoch.hpp"
 
@@ -39,6 +41,10 @@ class Disk {
   /// Call once the joining member knows that it has a vote.
   void finish_join() const;
 
+  /// The other controllers, as of when this one last served.
+  [[nodiscard]] const std::set<config::NodeId>& peers() const { return peers_; }
+  void note_peers(std::set<config::NodeId> peers);
+
  private:
   [[nodiscard]] bool former_counts() const;
   void set_aside(const Path& folder) const;
@@ -50,6 +56,8 @@ class Disk {
   Path former_;
   Path replaced_;
   Path discarded_;
+  Path peers_file_;
+  std::set<config::NodeId> peers_;
 };
 
 }  // namespace seawall::store

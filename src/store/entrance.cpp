@@ -13,8 +13,13 @@ constexpr Duration kTurn = 3s;
 
 }  // namespace
 
-bool are_most_blank(std::span<const Standing> all) {
-  return 2 * static_cast<size_t>(std::ranges::count_if(all, &Standing::is_blank)) > all.size();
+bool has_lost_a_quorum(std::span<const Standing> all, const std::set<config::NodeId>& last_peers) {
+  const size_t blank = std::ranges::count_if(all, &Standing::is_blank);
+  const size_t lost = std::ranges::count_if(last_peers, [&](config::NodeId peer) {
+    const auto standing = std::ranges::find(all, peer, &Standing::controller);
+    return standing == all.end() || standing->is_blank();
+  });
+  return 2 * blank > all.size() || 2 * lost > last_peers.size() + 1;
 }
 
 Entrance choose_entrance(const Standing& own, std::span<const Standing> all, Duration stalled,

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <span>
 
 #include "base/time.hpp"
@@ -55,8 +56,9 @@ enum class Entrance : std::uint8_t {
   rejoin,
 };
 
-/// Whether a whole quorum has lost its disks, so that no other need hold the last writes.
-bool are_most_blank(std::span<const Standing> all);
+/// Whether a majority have empty disks or have been removed, so that no disk that is left need hold the last
+/// writes. `last_peers` are the other controllers as of when this one last served.
+bool has_lost_a_quorum(std::span<const Standing> all, const std::set<config::NodeId>& last_peers);
 
 /// `all` has every controller, `own` included. `stalled` is how long the same ones have been present with
 /// none serving. `witnessed` is the gateways' testimony, if there is one.

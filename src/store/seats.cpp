@@ -92,4 +92,13 @@ std::optional<MemberId> next_to_remove(std::span<const EtcdMember> members, std:
   return found == members.end() ? std::nullopt : std::optional(found->id);
 }
 
+std::set<config::NodeId> peers_of(config::NodeId self, std::span<const EtcdMember> members,
+                                  std::span<const Standing> all) {
+  std::set<config::NodeId> peers;
+  for (const EtcdMember& member : members) peers.insert(owner_of(member));
+  for (const Standing& one : all) peers.insert(one.controller);
+  peers.erase(self);
+  return peers;
+}
+
 }  // namespace seawall::store

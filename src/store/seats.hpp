@@ -27,4 +27,8 @@ std::optional<config::NodeId> next_to_seat(std::span<const EtcdMember> members,
 /// A member that the leader should remove: a retired controller's, or an absent learner.
 std::optional<MemberId> next_to_remove(std::span<const EtcdMember> members, std::span<const Standing> all);
 
+/// The other controllers that are configured, or still members.
+std::set<config::NodeId> peers_of(config::NodeId self, std::span<const EtcdMember> members,
+                                  std::span<const Standing> all);
+
 }  // namespace seawall::store

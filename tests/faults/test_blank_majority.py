@@ -2,13 +2,16 @@
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.mesh import Mesh
 from rig.shell import require, until
 
 BLOCKED = "100.70.1.2"
 
 
-def test_a_store_beside_two_empty_disks_is_not_trusted_on_the_word_of_a_gateway_that_was_away():
+@pytest.mark.parametrize("others", ["return", "are_removed"])
+def test_a_store_beside_two_empty_disks_is_not_trusted_on_the_word_of_a_gateway_that_was_away(others):
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, controllers=3).up()
     mesh.must("rules add drop 11.0.0.1")
     mesh.kill("c-3", "b1")
@@ -16,7 +19,13 @@ def test_a_store_beside_two_empty_disks_is_not_trusted_on_the_word_of_a_gateway_
     newest = mesh.local("s1", "/v1/lease")["enforced"]
     mesh.must("rules backup rules.txt")
     mesh.kill("c-1", "c-2", wipe=True)
-    mesh.kill("a1", "s1")
+    mesh.kill("a1")
+    mesh.kill("s1", wipe=True)  # or its note of the version would show the loss
+    if others == "are_removed":
+        mesh.controllers = ["c-3"]
+        mesh.init()
+        for name in mesh.nodes():
+            mesh.install(name)
     mesh.start("b1", "s1", *mesh.controllers)
     until(lambda: mesh.ctl("rules list").code == 0, 40)
     time.sleep(12)

@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "rules/text.hpp"
+#include "store/checksums.hpp"
 
 namespace seawall::rollout::api {
 namespace {
@@ -58,8 +59,12 @@ void Routes::add(const std::string& method, const std::string& path, std::vector
       return respond(http::Response::error(429, "too many calls are waiting"));
     const std::uint64_t number = next_call_++;
     open_calls_[number] = {respond, is_write};
-    const http::Respond once = [this, number](http::Response response) {
-      if (auto call = open_calls_.extract(number)) call.mapped().respond(std::move(response));
+    // An acknowledgement stays true, whoever leads by now.
+    const bool may_be_stale = !is_write && request.path != "/v1/rules/version";
+    const http::Respond once = [this, number, may_be_stale](http::Response response) {
+      if (!may_be_stale || response.status != 200) return finish(number, std::move(response));
+      unconfirmed_.emplace(number, std::move(response));
+      confirm_reads();
     };
     try {
       handler({request, Parameters(request.query, known), *leader(), once});
@@ -68,6 +73,22 @@ void Routes::add(const std::string& method, const std::string& path, std::vector
     }
   };
   node_.api().add(method, path, handle);
+}
+
+void Routes::finish(std::uint64_t number, http::Response response) {
+  if (auto call = open_calls_.extract(number)) call.mapped().respond(std::move(response));
+}
+
+void Routes::confirm_reads() {
+  if (unconfirmed_.empty() || !confirming_.empty()) return;
+  confirming_.swap(unconfirmed_);
+  store_.read(store::kTermKey, lifetime_.guard([this](const std::optional<std::vector<store::Entry>>& held) {
+    const auto term = store_.term();
+    const bool leads = term && held && !held->empty() && held->front().value == std::to_string(term->value);
+    for (auto& [number, response] : std::exchange(confirming_, {}))
+      finish(number, leads ? std::move(response) : http::Response::error(503, "the leader is changing"));
+    confirm_reads();
+  }));
 }
 
 void Routes::abandon_calls() {

@@ -59,11 +59,18 @@ class Routes {
     bool is_write = false;
   };
 
+  void finish(std::uint64_t number, http::Response response);
+  /// Answers reads once a quorum says that this controller still leads. One that was paused cannot know.
+  void confirm_reads();
+
   node::Node& node_;
   store::Store& store_;
   ControllerLogic& logic_;
   std::map<std::uint64_t, OpenCall> open_calls_;
   std::uint64_t next_call_ = 0;
+  std::map<std::uint64_t, http::Response> unconfirmed_;
+  std::map<std::uint64_t, http::Response> confirming_;
+  Lifetime lifetime_;
 };
 
 void add_write_routes(Routes& routes);
