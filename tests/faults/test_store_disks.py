@@ -135,6 +135,7 @@ def test_a_forced_store_that_no_gateway_witnessed_outranks_the_old_one_after_a_r
     mesh.init()
     mesh.reload("c-1")
     mesh.restart("c-1")
+    require(until(lambda: mesh.ctl("rules resume").code == 0, 40), "the store is not accepted")  # no node can vouch for it
     require(until(lambda: writes(mesh, "drop 192.0.2.3"), 40), "the forced store takes no write")
     mesh.kill("c-1")
     mesh.controllers = ["c-1", "c-2", "c-3"]

@@ -166,7 +166,8 @@ def test_an_abandoned_store_does_not_confirm_the_end_of_the_forced_ones_hold():
     mesh.start(survivor, words="--force-store")
     require(until(lambda: is_on_hold(mesh), 60), "the log was not put on hold")
     assert until(lambda: mesh.ctl("rules resume").code == 0, 40)
-    assert not is_on_hold(mesh)
+    # The abandoned store may rightly go on hold by now, since the site has a version that it lacks.
+    assert not mesh.local(survivor)["rules"]["on_hold"]
 
 
 def test_one_of_two_gateways_with_an_empty_disk_does_not_clear_an_empty_store():
