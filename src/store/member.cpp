@@ -347,8 +347,14 @@ void Member::enter(Instant now) {
       const bool founds = entrance == Entrance::found;
       if (founds && !founding_.order()) return;
       if (now < silent_until_ && node_.config().controllers.size() > 1) return;
-      Epoch next = next_epoch(founds);
-      next.follows_forcing |= founds ? founding_.order() == Founding::Order::replacement : own_.is_foreign;
+      // Only the gateways can tell lost disks from those that a new mesh's founding has yet to reach.
+      const bool is_survivor = !founds && !own_.is_foreign && !founding_.order() &&
+                               has_lost_a_quorum(standings(now), disk_.peers());
+      const bool may_lack_writes = is_survivor && witnesses_.newest_epoch();
+      if (is_survivor && !may_lack_writes && !witnesses_.have_all_answered()) return;
+      Epoch next = next_epoch(founds || may_lack_writes);
+      next.follows_forcing |=
+          founds ? founding_.order() == Founding::Order::replacement : own_.is_foreign || may_lack_writes;
       promise(next);
       own_.phase = Phase::proposing;
       return;
@@ -502,6 +508,10 @@ void Member::adopt(Inspection inspection) {
   if (status_ && own_.phase != Phase::serving) spdlog::info("the store is serving");
   if (!status_ && own_.phase == Phase::serving) spdlog::warn("the store has no quorum here");
   if (status_ || own_.phase == Phase::serving) own_.phase = status_ ? Phase::serving : Phase::running;
+  if (!status_) return;
+  // The operator has given up on those that have not joined a forced store.
+  const auto expected = epoch().is_forced ? std::vector<Standing>() : standings(Clock::now());
+  disk_.note_peers(peers_of(own_.controller, members_, expected));
 }
 
 void Member::start_etcd(const std::vector<std::string>& cluster, Start start) {
