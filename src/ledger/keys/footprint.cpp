@@ -12,8 +12,8 @@ struct Trail {
   using Digest = std::array<std::uint8_t, 8>;
 
   Key claimed{};
-  Digest name{};  ///< The certificate's first.
-  Digest public_key{};
+  Digest name{};        ///< The certificate's first.
+  Digest public_key{};  ///< With the account's headers.
 };
 
 Trail::Digest digest_of(const Keyring& keyring, std::string_view key, std::string_view part) {
@@ -40,8 +40,10 @@ void refuse_if_held(Claimant& claimant, std::set<Key> keys, OnFootprints on_verd
   claimant.look_up(
       key, [&claimant, keys = std::move(keys), on_verdict = std::move(on_verdict)](const Finding& finding) {
         if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
-        if (leading_attempt(finding.rivals) != nullptr) return on_verdict(Verdict::answer_withheld);
-        refuse_if_held(claimant, keys, on_verdict);
+        const Attempt* leading = leading_attempt(finding.rivals);
+        if (leading == nullptr) return refuse_if_held(claimant, keys, on_verdict);
+        if (!leading->is_open()) return on_verdict(Verdict::answer_withheld);
+        on_verdict(claimant.running_at(finding.rivals) ? Verdict::running : Verdict::outcome_lost);
       });
 }
 
@@ -79,9 +81,10 @@ Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::ve
                         OnFootprints on_verdict) {
   const Keyring& keyring = claimant.keyring();
   const KeyHolder& holder = request.holders.front();
-  const Trail own{
-      keys.front(), digest_of(keyring, request.key, holder.name),
-      digest_of(keyring, request.key, holder.public_key.empty() ? holder.name : holder.public_key)};
+  std::string key_pair = holder.public_key.empty() ? holder.name : holder.public_key;
+  key_pair += request.account.substr(request.account.starts_with(holder.name) ? holder.name.size() : 0);
+  const Trail own{keys.front(), digest_of(keyring, request.key, holder.name),
+                  digest_of(keyring, request.key, key_pair)};
   std::string binding;
   put(binding, own);
   Attempt footprint = claimant.new_record(keyring.footprint_of(request));
