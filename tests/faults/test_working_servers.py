@@ -10,7 +10,6 @@ from rig.application import pay
 from rig.client import tally
 from rig.mesh import Mesh, Service
 from rig.names import name_applications
-from rig.open_bug import excused_if
 from rig.shell import paced, require, together, until
 
 
@@ -48,7 +47,6 @@ def test_checks_find_the_new_name_of_an_application_that_refuses_its_old_one(how
     assert until(lambda: mesh.ask(timeout=2).status == 200, 25, 0.5)
 
 
-@pytest.mark.open_bug("0.4.0 saved no addresses, so its successor waits for a look-up of every origin's names")
 def test_an_upgrade_does_not_wait_for_a_name_that_only_another_origin_can_resolve():
     mesh = MixedMesh({"a": ["a1"], "b": ["b1"]})
     names = name_applications(mesh)["a1"]
@@ -61,5 +59,4 @@ def test_an_upgrade_does_not_wait_for_a_name_that_only_another_origin_can_resolv
                                                     lambda: (time.sleep(1), mesh.must("restart a1"))])
     assert all(mesh.runs(f"pay-{n}") == (answer.status == 200) for n, answer in enumerate(answers))
     pause, statuses = max(answer.took for answer in answers), {answer.status for answer in answers}
-    with excused_if(pause < 15 and statuses <= {200, 503}):
-        assert pause < 4 and statuses == {200}
+    assert pause < 4 and statuses == {200}

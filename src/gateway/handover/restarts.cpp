@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 
 #include <boost/asio/io_context.hpp>
+#include <fstream>
 
 #include "base/error.hpp"
 #include "gateway/gateway.hpp"
@@ -15,7 +16,21 @@
 
 namespace seawall::gateway {
 
+namespace {
+
 constexpr Duration kCheckPatience = 30s;
+
+/// Of the gateway that has started this check, which passes on only its --config.
+Path runtime_of_parent(Path runtime) {
+  std::ifstream words(fmt::format("/proc/{}/cmdline", ::getppid()));
+  for (std::string before, word; std::getline(words, word, '\0'); before = word) {
+    if (before == "--runtime") runtime = word;
+    if (word.starts_with("--runtime=")) runtime = word.substr(word.find('=') + 1);
+  }
+  return runtime;
+}
+
+}  // namespace
 
 void check_as_successor(const node::Directories& directories, int format) {
   if (format != kLegacyFormat)
@@ -27,6 +42,8 @@ void check_as_successor(const node::Directories& directories, int format) {
   TlsContexts contexts;
   for (const config::Service& service : profile.mesh.services)
     load_service(profile.mesh, service, directories.config, contexts);
+  ServerTable::look_ahead(profile.mesh, config::node_id(profile.self.name),
+                          runtime_of_parent(directories.runtime) / "servers", kCheckPatience * 2 / 3);
 }
 
 Restarts::Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,

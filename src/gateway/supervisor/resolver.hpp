@@ -41,6 +41,9 @@ class Resolver {
   void restore(const Names& names);
   /// Follows the names of all origins, since all their addresses are hidden.
   void configure(const config::MeshConfig& mesh, config::NodeId gateway, Instant now);
+  void keep_only_new_foreign_names() {
+    std::erase_if(names_, [](const auto& entry) { return entry.second.is_own || entry.second.is_tried; });
+  }
   /// Begins and collects look-ups. True if any addresses have changed, or a first look-up has ended.
   bool poll(Instant now);
   /// Blocks until the first look-ups that poll() has begun can be collected.

@@ -1,6 +1,10 @@
 #include "gateway/supervisor/server_table.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <fstream>
+
+#include "base/error.hpp"
 
 namespace seawall::gateway {
 namespace {
@@ -9,38 +13,82 @@ namespace {
 constexpr Duration kPatienceWithNames = 2s;
 constexpr std::time_t kSecondsBetweenSaves = 600;
 
-}  // namespace
+/// Outlasts a restart's wait for transfers.
+constexpr Duration kLookAheadLasts = 15min;
 
-ServerTable::ServerTable(Loop& loop, const std::vector<Path>& files, Resolver::LookUp look_up)
-    : resolver_(std::move(look_up)) {
-  bool is_restored = false;
-  for (const Path& file : files) {
-    is_restored = is_restored || restore(file);
-    files_.emplace_back(loop, file, 0600);
+std::optional<SavedServers> read(const Path& file) {
+  SavedServers saved;
+  std::ifstream stream(file, std::ios::binary);
+  return stream && saved.ParseFromIstream(&stream) ? std::optional(saved) : std::nullopt;
+}
+
+// After a long stop, a name's addresses may have passed to other programs.
+Resolver::Names names_in(const std::optional<SavedServers>& saved, Duration greatest_age) {
+  Resolver::Names names;
+  if (!saved || std::time(nullptr) - greatest_age / 1s > saved->unix_s()) return names;
+  for (const SavedServers::Name& name : saved->names()) {
+    std::set<IpAddress>& addresses = names[name.name()];
+    for (const std::string& text : name.addresses()) {
+      if (const auto address = IpAddress::parse(text)) addresses.insert(*address);
+    }
+  }
+  return names;
+}
+
+void add_names(SavedServers& saved, const Resolver::Names& names) {
+  for (const auto& [text, addresses] : names) {
+    SavedServers::Name& name = *saved.add_names();
+    name.set_name(text);
+    for (const IpAddress& address : addresses) name.add_addresses(address.to_string());
   }
 }
 
-bool ServerTable::restore(const Path& file) {
+Path ahead_of(Path file) {
+  return file += "-ahead";
+}
+
+}  // namespace
+
+void ServerTable::look_ahead(const config::MeshConfig& mesh, config::NodeId gateway, const Path& file,
+                             Duration patience) {
+  Resolver resolver;
+  resolver.restore(names_in(read(file), kMemory));
+  resolver.configure(mesh, gateway, Clock::now());
+  resolver.keep_only_new_foreign_names();  // since requests must not go to an outdated address
+  if (resolver.has_tried_all()) return;
+  const Instant began = Clock::now();
+  resolver.poll(began);
+  resolver.await_first(began + patience);
+  resolver.poll(began);
   SavedServers saved;
-  std::ifstream stream(file, std::ios::binary);
-  if (!stream || !saved.ParseFromIstream(&stream)) return false;
+  saved.set_unix_s(std::time(nullptr));
+  add_names(saved, resolver.names());
+  try {
+    write_file(ahead_of(file), saved.SerializeAsString(), 0600);
+  } catch (const Error& error) {
+    spdlog::warn("{}", error.what());
+  }
+}
+
+ServerTable::ServerTable(Loop& loop, const std::vector<Path>& files, Resolver::LookUp look_up)
+    : resolver_(std::move(look_up)) {
+  std::optional<SavedServers> saved;
+  for (const Path& file : files) {
+    resolver_.restore(names_in(read(ahead_of(file)), kLookAheadLasts));
+    if (!saved) saved = read(file);
+    files_.emplace_back(loop, file, 0600);
+  }
+  resolver_.restore(names_in(saved, kMemory));
+  if (saved) restore_hosts(*saved);
+}
+
+void ServerTable::restore_hosts(const SavedServers& saved) {
   for (const SavedServers::Host& one : saved.hosts()) {
     const auto address = IpAddress::parse(one.address());
     if (!address) continue;
     Host& host = see(*address, one.is_own(), Clock::now());
     for (const SavedServers::Port& port : one.ports()) host.ports[port.number()] = port;
   }
-  // After a long stop, a name's addresses may have passed to other programs.
-  if (std::time(nullptr) - kMemory / 1s > saved.unix_s()) return true;
-  Resolver::Names names;
-  for (const SavedServers::Name& name : saved.names()) {
-    std::set<IpAddress>& addresses = names[name.name()];
-    for (const std::string& text : name.addresses()) {
-      if (const auto address = IpAddress::parse(text)) addresses.insert(*address);
-    }
-  }
-  resolver_.restore(names);
-  return true;
 }
 
 void ServerTable::save() {
@@ -52,11 +100,7 @@ void ServerTable::save() {
     one.set_is_own(host.is_own);
     for (const auto& [number, port] : host.ports) *one.add_ports() = port;
   }
-  for (const auto& [text, addresses] : resolver_.names()) {
-    SavedServers::Name& name = *saved.add_names();
-    name.set_name(text);
-    for (const IpAddress& address : addresses) name.add_addresses(address.to_string());
-  }
+  add_names(saved, resolver_.names());
   const std::string content = saved.SerializeAsString();
   if (std::exchange(saved_, content) == content) return;
   for (StateFile& file : files_) file.save(content);

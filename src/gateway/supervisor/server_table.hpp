@@ -21,6 +21,12 @@ class ServerTable {
   /// Each of the `files` is a whole copy. It begins with the first that can be read.
   ServerTable(Loop& loop, const std::vector<Path>& files, Resolver::LookUp look_up = look_up_again);
 
+  /// A gateway serves only once it has tried all names, and its name server may ignore those of other
+  /// origins. So a successor tries the new ones while its predecessor still serves, and leaves the answers
+  /// beside that one's first `file`.
+  static void look_ahead(const config::MeshConfig& mesh, config::NodeId gateway, const Path& file,
+                         Duration patience);
+
   /// The first call waits briefly for names that no earlier run has looked up.
   void configure(const config::MeshConfig& mesh, config::NodeId gateway, Instant now);
   /// True if the resolver's addresses or hidden() may have changed.
@@ -44,7 +50,7 @@ class ServerTable {
     std::map<std::uint16_t, SavedServers::Port> ports;
   };
 
-  bool restore(const Path& file);
+  void restore_hosts(const SavedServers& saved);
   Host& see(const IpAddress& address, bool is_own, Instant now);
   void see_listed(Instant now);
   void save();
