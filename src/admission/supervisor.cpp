@@ -5,6 +5,8 @@
 #include "admission/shard.hpp"
 #include "mesh/lane.hpp"
 
+#include "config/renames.hpp"
+
 namespace seawall::admission {
 namespace {
 
@@ -83,6 +85,7 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
   const std::vector<Service> before = std::exchange(services_, {});
   for (const config::Service& declared : config.services) {
     Service& service = services_.emplace_back(stable_hash(declared.name), counts_.number_of(declared.name));
+    service.former_hash = stable_hash(config::name_before_rename(config, declared));
     service.is_passthrough = declared.protocol == config::Protocol::tcp;
     const auto settings = config.gateway.services.find(declared.name);
     if (settings == config.gateway.services.end()) continue;
@@ -305,8 +308,7 @@ bool Supervisor::passes_on(size_t service) const {
          std::ranges::any_of(peers_, [&](const auto& entry) {
            const Peer& peer = entry.second;
            return peer.is_live(last_tick_) && !peer.report.withdrawn() &&
-                  std::ranges::count(peer.report.services(), services_[service].hash) > 0 &&
-                  peer.origin != origin_;
+                  services_[service].is_offered_in(peer.report) && peer.origin != origin_;
          });
 }
 
@@ -338,8 +340,11 @@ Report Supervisor::own_report(Instant now) {
         return peer.origin == origin_ && peer.is_live(now) && !peer.report.withdrawn();
       });
   for (size_t index = 0; index < services_.size(); ++index) {
-    if (conditions_.takes_guests && !lends_its_share && keeps_up && is_healthy(index) && has_places(index))
+    if (conditions_.takes_guests && !lends_its_share && keeps_up && is_healthy(index) && has_places(index)) {
       report.add_services(services_[index].hash);
+      if (services_[index].former_hash != services_[index].hash)
+        report.add_services(services_[index].former_hash);
+    }
   }
   for (; !flooders_.empty() && std::cmp_less(report.flooders_size(), kFloodersInAReport);
        flooders_.pop_back())
@@ -357,8 +362,7 @@ Allowance::Service Supervisor::terms_for(size_t service, const Report& own,
   Load serving = terms.healthy ? origins.at(origin_) : Load();
   std::map<size_t, std::vector<NodeId>> hosts;
   for (const auto& [id, peer] : peers_) {
-    if (peer.is_live(now) && std::ranges::count(peer.report.services(), services_[service].hash) > 0)
-      hosts[peer.origin].push_back(id);
+    if (peer.is_live(now) && services_[service].is_offered_in(peer.report)) hosts[peer.origin].push_back(id);
   }
   for (const NodeId id : hosts[origin_]) {
     if (const Peer& sibling = peers_.at(id); sibling.is_fresh(now))

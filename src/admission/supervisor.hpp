@@ -117,6 +117,12 @@ class Supervisor {
     OwnLimit rate;
     Average partners_rate;
     double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
+    std::uint64_t former_hash = 0;  ///< At peers that have yet to reload its new name.
+
+    [[nodiscard]] bool is_offered_in(const Report& report) const {
+      return std::ranges::any_of(report.services(),
+                                 [this](auto one) { return one == hash || one == former_hash; });
+    }
   };
 
   [[nodiscard]] bool limits_sources() const;

@@ -19,10 +19,11 @@ struct Room {
       closed_services;  ///< The stable_hash() of the name of each that it cannot serve.
   bool takes_regulars = false;
 
-  [[nodiscard]] Room for_service(std::string_view name) const {
-    return std::ranges::count(closed_services, stable_hash(name)) > 0
-               ? Room()
-               : Room{wanted, bearable, {}, takes_regulars};
+  [[nodiscard]] Room for_service(std::initializer_list<std::string_view> names) const {
+    const auto is_closed = [this](auto name) {
+      return std::ranges::count(closed_services, stable_hash(name)) > 0;
+    };
+    return std::ranges::any_of(names, is_closed) ? Room() : Room{wanted, bearable, {}, takes_regulars};
   }
   bool operator==(const Room&) const = default;
 };

@@ -3,7 +3,6 @@ import pytest
 
 from rig.client import tally
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
 
@@ -39,14 +38,13 @@ def test_a_restart_that_renames_a_service_keeps_its_connections():
     assert answer.label == "200"
 
 
-@pytest.mark.open_bug("gateways know each other's services only by their present names")
-def test_payments_take_detours_while_gateways_reload_a_rename_in_turn():
+@pytest.mark.parametrize("first", ["a1", "b1"])
+def test_payments_take_detours_while_gateways_reload_a_rename_in_turn(first):
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
     clients = [mesh.client_of("a1") for _ in range(5)]
     mesh.application("a").stop()
     rename(mesh)
-    mesh.reload("a1")
+    mesh.reload(first)
     require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 20), "it stayed healthy")
     labels = tally(client.ask(key=f"pay-{n}") for n, client in enumerate(clients))
-    with excused_if(set(labels) <= {"200", "503 no_application"}):
-        assert labels == {"200": 5}
+    assert labels == {"200": 5}

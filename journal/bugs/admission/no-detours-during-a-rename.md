@@ -4,6 +4,6 @@
 
 **Cause.** Gateways know each other's services only by their present names, as in `Server::receive_guest`.
 
-**Fix.** It is not fixed yet.
+**Fix.** A gateway offers, seeks and closes a service under its `former_name` too, unless that could mean another service. A detour carries both names.
 
-**Test.** `test_payments_take_detours_while_gateways_reload_a_rename_in_turn` in tests/faults/test_service_successors.py is expected to fail.
+**Test.** `test_payments_take_detours_while_gateways_reload_a_rename_in_turn` in tests/faults/test_service_successors.py.

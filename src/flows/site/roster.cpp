@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "config/renames.hpp"
+
 namespace seawall::flows {
 namespace {
 
@@ -130,6 +132,7 @@ bool Roster::quorum_accuses(Entry& entry, Instant now) const {
 
 std::optional<Doors> Roster::doors_for(const config::Service& service) const {
   std::multimap<Duration, std::vector<OpenGateway>> by_round_trip;
+  const std::string former_name = config::name_before_rename(config_, service);
   bool all_gone = true;
   for (const config::Origin& origin : config_.origins) {
     if (!origin.applications.contains(service.name)) continue;
@@ -141,7 +144,7 @@ std::optional<Doors> Roster::doors_for(const config::Service& service) const {
       const bool is_preferred = preferred_.empty() || preferred_.contains(gateway.id);
       by_preference[is_preferred].push_back(
           {static_cast<filter::GatewaySlot>(slot - slots_.begin()),
-           entries_.at(gateway.id).room->for_service(service.name),
+           entries_.at(gateway.id).room->for_service({service.name, former_name}),
            mesh_.find_peer(gateway.id)->round_trip + (is_preferred ? 0s : kFurtherThanAny)});
     }
     for (auto& [is_preferred, open] : by_preference) {

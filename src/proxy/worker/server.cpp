@@ -293,7 +293,14 @@ void Server::on_trial(const wire::BodyTrial& trial) {
 }
 
 void Server::receive_guest(std::unique_ptr<detour::Pipe> pipe, const detour::wire::Opening& opening) {
-  const auto service = services_.find(opening.service());
+  // Only one of the two gateways may have reloaded a new name.
+  const auto is_renamed = [&](const auto& entry) {
+    return entry.first == opening.former_service() ||
+           std::ranges::count(entry.second->former_names, opening.service()) > 0;
+  };
+  auto service = services_.find(opening.service());
+  if (service == services_.end() && std::ranges::count_if(services_, is_renamed) == 1)
+    service = std::ranges::find_if(services_, is_renamed);
   if (is_holding_ || service == services_.end() || !takes_guest(*service->second, opening))
     return pipe->close(to_string(Refusal::no_application));
   auto guest = std::make_unique<Guest>(context_, service->second, std::move(pipe), opening, ended_guests_);
