@@ -4,6 +4,6 @@
 
 **Cause.** Each reload makes a new key, and only one former key is kept. A restart hands over none.
 
-**Fix.** A key seals tickets for 12 hours, whatever is reloaded, and opens them for two more. A restart hands over all keys in memory.
+**Fix.** Every key opens tickets for two hours after it is replaced. So that keys cannot pile up, a third reload in that time keeps the present one. A restart hands over all keys in memory.
 
 **Test.** `test_a_ticket_resumes_after_two_reloads_and_after_a_restart` in `tests/faults/test_restart_gaps.py`.

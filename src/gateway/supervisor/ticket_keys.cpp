@@ -7,7 +7,7 @@ namespace {
 
 using handover::TicketKey;
 
-/// For one service of one gateway, which may be crashing again and again.
+/// For one service of one gateway, which may be reloading or crashing again and again.
 constexpr int kMostKeys = 4;
 
 Instant end_of(const TicketKey& key) {
@@ -38,9 +38,11 @@ void TicketKeys::take_up(proxy::wire::Setup& setup) {
   own_.Clear();
   for (proxy::wire::Service& service : *setup.mutable_services()) {
     if (service.ticket_key().empty()) continue;
+    int count = 0;
     for (const TicketKey& key : held_) {
-      if (key.gateway() != mesh_.self().value || key.service() != service.name() || now >= end_of(key))
-        continue;
+      if (key.gateway() != mesh_.self().value || key.service() != service.name()) continue;
+      // The last place is left for when the present key falls due.
+      if (++count < kMostKeys - 1 || now >= end_of(key)) continue;
       service.set_ticket_key(key.secret());
       next_due_ = std::min(next_due_, end_of(key));
     }

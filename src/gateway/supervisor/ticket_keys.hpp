@@ -8,14 +8,14 @@
 
 namespace seawall::gateway {
 
-/// How long a key seals tickets, through reloads and restarts.
+/// A gateway replaces its keys this often, and at a reload or restart.
 constexpr Duration kTicketKeyLifetime = 12h;
 
 class TicketKeys {
  public:
   TicketKeys(mesh::Mesh& mesh, proxy::wire::Setup& setup, const handover::Header* predecessor);
 
-  /// For each new setup. Its fresh keys give way to the present ones, unless those are due.
+  /// For each new setup. A fresh key gives way to the present one if too many must still open tickets.
   void take_up(proxy::wire::Setup& setup);
   [[nodiscard]] Instant next_due() const { return next_due_; }
   /// Those that may have sealed a ticket that is still good.
