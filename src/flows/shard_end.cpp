@@ -76,6 +76,10 @@ void ShardEnd::release(FlowId id) {
   parts_->logic.connections().release(id, Clock::now());
 }
 
+bool ShardEnd::awaits_acknowledgement() const {
+  return parts_->logic.connections().awaits_acknowledgement();
+}
+
 bool ShardEnd::can_park(FlowId id) const {
   return parts_->logic.connections().can_park(id);
 }

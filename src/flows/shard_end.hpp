@@ -64,6 +64,8 @@ class ShardEnd {
   [[nodiscard]] bool park(FlowId id, parked::Flow& state);
   /// Before the loop runs. Nothing if that service has another endpoint.
   std::optional<Connection> resume(const parked::Flow& state, size_t service);
+  /// Whether some client may yet need something sent again.
+  [[nodiscard]] bool awaits_acknowledgement() const;
 
  private:
   class Parts;

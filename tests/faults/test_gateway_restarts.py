@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 from test_open_connections import WEBSOCKET
 
-from rig.application import fullest_second
+from rig.application import fullest_second, pay
 from rig.certificates import certificate
 from rig.client import request_bytes, tally
 from rig.mesh import Mesh, Service
@@ -296,6 +296,21 @@ def test_a_stopped_shard_with_an_endless_wait_does_not_keep_a_killed_gateway_fro
     mesh.processes["a1"].kill()
     mesh.start("a1")
     assert until(lambda: mesh.ask(timeout=2).status == 200, 35)
+
+
+def test_a_killed_supervisors_shard_repeats_a_last_response_that_was_lost():
+    def answer_into_the_void(request):
+        if request.path != "/last":
+            return pay(request)
+        drop("a1", f"ip daddr {mesh.address['s1']}", "output")
+        mesh.processes["a1"].kill()
+        pay(request)
+        time.sleep(0.1)
+        stop_dropping("a1")
+    mesh = Mesh().up()
+    client = mesh.client_of("a1")
+    mesh.handle_with(answer_into_the_void)
+    assert client.ask("/last").label == "200"
 
 
 def test_both_hold_under_systemd():

@@ -63,6 +63,7 @@ class ConnectionTable {
   [[nodiscard]] bool park(FlowId id, parked::Flow& out, Instant now);
   std::optional<Connection> resume(const parked::Flow& saved, size_t service, Instant now);
 
+  [[nodiscard]] bool awaits_acknowledgement() const;
   [[nodiscard]] bool holds(const packet::Flow& flow) const { return flows_.contains(flow); }
   ReplyRouter& router() { return router_; }
   StallWatch& stalls() { return stalls_; }

@@ -5,6 +5,12 @@
 
 namespace seawall::flows {
 
+bool ConnectionTable::awaits_acknowledgement() const {
+  return std::any_of(flows_.begin(), flows_.end(), [](const auto& entry) {
+    return !entry.second.tracker.has_ended() && entry.second.tracker.awaits_acknowledgement();
+  });
+}
+
 bool ConnectionTable::can_park(FlowId id) const {
   const auto found = open_.find(id);
   return found == open_.end() || !tcp_.kernel_is_busy_with(found->second->first);

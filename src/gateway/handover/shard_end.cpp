@@ -14,6 +14,8 @@ namespace seawall::gateway::handover {
 constexpr Duration kTickPeriod = 20ms;
 /// For what has stirred since the shard said that it was settled.
 constexpr Duration kLongestBeforeParking = 1s;
+/// For three retransmissions of the last responses. The next supervisor waits meanwhile.
+constexpr Duration kLongestForAcknowledgements = 1500ms;
 
 ShardEnd::ShardEnd(node::ShardNode& node, Shard& shard, flows::ShardEnd& tunnel)
     : node_(node),
@@ -94,7 +96,11 @@ bool ShardEnd::is_settled() {
 void ShardEnd::tick(Instant now) {
   if (aim_ == Aim::serve) return;
   if (aim_ == Aim::park && (now - ordered_ >= kLongestBeforeParking || is_settled())) park();
-  if (aim_ == Aim::exit && is_settled()) return node_.loop().stop();
+  if (aim_ == Aim::exit && is_settled()) {
+    settled_ = std::min(settled_, now);
+    if (!tunnel_.awaits_acknowledgement() || now - settled_ >= kLongestForAcknowledgements)
+      return node_.loop().stop();
+  }
   if (aim_ == Aim::report || aim_ == Aim::report_noted) report();
   timer_.set(Clock::now() + kTickPeriod);
 }

@@ -31,6 +31,7 @@ class ShardEnd {
   proxy::Server::CanPark can_park_ = [this](std::uint64_t flow) { return tunnel_.can_park({flow}); };
   Aim aim_ = Aim::serve;
   Instant ordered_;
+  Instant settled_ = Instant::max();  // first, on the way to its exit
   std::uint32_t attempt_ = 0;
   std::string reported_;
   Timer timer_;
