@@ -1,7 +1,6 @@
 #include "ipc/shard_pool.hpp"
 
 #include <spdlog/spdlog.h>
-#include <sys/socket.h>
 
 #include <boost/asio/io_context.hpp>
 
@@ -103,14 +102,11 @@ void ShardPool::tend(Slot& slot, Instant now) {
 }
 
 void ShardPool::start(Slot& slot, Instant now) {
-  std::array<int, 2> ends{};
-  check_errno(::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "make a channel");
-  UniqueFd ours(ends[0]);
-  const UniqueFd theirs(ends[1]);
+  auto [ours, theirs] = make_socket_pair();
   slot.process.emplace(Command{.arguments = command_,
                                .environment = shard_environment(),
                                .parent_death_signal = SIGCONT,
-                               .before_exec = [&] { ::dup2(theirs.get(), STDIN_FILENO); }});
+                               .before_exec = [end = theirs.get()] { ::dup2(end, STDIN_FILENO); }});
   ++slot.id.generation;
   slot.started = now;
   slot.silence = {};

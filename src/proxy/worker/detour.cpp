@@ -9,6 +9,7 @@ detour::wire::Opening opening_for(const Service& service, const Verdict::Detour&
                                   const Sender& sender) {
   detour::wire::Opening opening;
   opening.set_service(service.name);
+  if (!service.former_names.empty()) opening.set_former_service(service.former_names.back());
   opening.set_endpoint(sender.service.to_string());
   opening.set_client_address(sender.address.bytes().data(), sender.address.bytes().size());
   opening.set_uses_tls(sender.uses_tls);
