@@ -117,7 +117,7 @@ class Counts {
     Bucket surplus;
     std::atomic<Instant> flooded_until;
     std::atomic<int> partners_granted;  ///< Since the supervisor last looked.
-    PermitPool granted;  ///< The places in `rate`.
+    PermitPool granted;                 ///< The places in `rate`.
   };
 
   /// What one shard has sent to one application. Only that shard writes it while it lives.
@@ -141,6 +141,13 @@ class Counts {
   void add(ShardIndex shard, Gauge gauge, std::uint64_t holder, int amount) {
     add(shard, gauge, amount);
     add(shard, part_of(gauge, holder), amount);
+  }
+  /// It is exact while that shard is stopped.
+  [[nodiscard]] bool has_any_in_flight(ShardIndex shard) const {
+    for (size_t service = 0; service < kServices; ++service) {
+      if (parts_[shard][in_flight_for(service)] > 0) return true;
+    }
+    return false;
   }
   /// These two are for a shard that has died. Its unread permits come free, so first take as many others.
   [[nodiscard]] int left_unread_by(ShardIndex shard) const { return parts_[shard][kUnread]; }

@@ -134,8 +134,8 @@ void ShardPool::send_heartbeats() {
     const Duration silence = std::exchange(slot->silence, slot->silence + kHeartbeatPeriod);
     if (silence > 0s) slot->channel->send(Subject::heartbeat, {});  // a busy shard needs none
     if (silence < kSilenceOfStopped) continue;
-    if (silence < (slot->is_ready ? kSilenceOfBusy : kSilenceOfStarting) && !is_stopped(slot->process->pid()))
-      continue;
+    const bool may_wait = has_requests_(slot->id.index) || !is_stopped(slot->process->pid());
+    if (may_wait && silence < (slot->is_ready ? kSilenceOfBusy : kSilenceOfStarting)) continue;
     spdlog::error("killing shard {}, which has been silent for {:.0f} s", slot->id.index,
                   to_seconds(silence));
     slot->is_killed = true;

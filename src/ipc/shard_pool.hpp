@@ -24,6 +24,8 @@ class ShardPool {
   /// A process has ended, and all its messages have been delivered. Its successor starts after this.
   void on_exit(ShardHandler handler) { exit_handlers_.push_back(std::move(handler)); }
   void on_receive(Subject subject, Handler handler);
+  /// A stopped shard is killed sooner than a hung one, unless that would lose the outcomes of its requests.
+  void spare_if(std::function<bool(size_t index)> has_requests) { has_requests_ = std::move(has_requests); }
 
   /// Dropped while that shard has no process.
   void send(size_t index, Subject subject, std::string_view bytes, const std::vector<int>& descriptors = {});
@@ -55,6 +57,7 @@ class ShardPool {
   std::vector<std::string> command_;
   std::vector<ShardHandler> start_handlers_;
   std::vector<ShardHandler> exit_handlers_;
+  std::function<bool(size_t)> has_requests_ = [](size_t) { return false; };
   std::array<Handler, static_cast<size_t>(Subject::count)> handlers_;
   std::vector<std::unique_ptr<Slot>> slots_;
   std::uint64_t deaths_ = 0;

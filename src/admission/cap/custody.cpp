@@ -7,7 +7,9 @@ Custody::Custody(node::Node& node, ipc::ShardPool& shards, Counts& counts, Timed
       counts_(counts),
       own_shard_(own_shard),
       unread_file_(node.loop(), node.directories().runtime / "unread", node.directories().state / "unread"),
-      unconfirmed_(shards.size()) {}
+      unconfirmed_(shards.size()) {
+  shards.spare_if([&counts](size_t shard) { return counts.has_any_in_flight(shard); });
+}
 
 void Custody::handle(ShardIndex shard, const Note& note) {
   if (note.kind == Note::Kind::settled) {
