@@ -5,12 +5,9 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from rig.application import pay
 from rig.client import request_bytes
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
 
@@ -37,7 +34,6 @@ def test_a_payment_keeps_its_response_after_many_interim_ones():
     assert settled_retry(mesh) and mesh.runs("pay") == 1
 
 
-@pytest.mark.open_bug("a stopped shard is killed after 3 s, and not after the 15 s of a hung one")
 def test_a_shard_that_is_paused_for_five_seconds_keeps_its_payments():
     mesh = Mesh().up()
     shard = mesh.workers("a1")[0]
@@ -54,6 +50,5 @@ def test_a_shard_that_is_paused_for_five_seconds_keeps_its_payments():
     with contextlib.suppress(ProcessLookupError):
         os.kill(shard, signal.SIGCONT)
     labels = payment.result().label, settled_retry(mesh)
-    with excused_if(labels == ("reset", "409 key_outcome_lost")):
-        assert labels == ("200", "200 replay")
+    assert labels == ("200", "200 replay")
     assert mesh.runs("pay") == 1
