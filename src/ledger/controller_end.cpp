@@ -74,6 +74,8 @@ void ControllerEnd::note_ledgers(const Reaches& kept) {
   const auto note = [this](const Reach& reach) {
     if (reach.ledger() != 0 && reach.end() > 0 && reach.unix_s() > ledgers_[reach.ledger()].unix_s())
       ledgers_[reach.ledger()] = reach;
+    TermNumber& last = last_terms_[reach.ledger()][{reach.voter()}];
+    last = std::max(last, TermNumber{reach.last_term()});
   };
   for (const Reach& reach : kept.reaches()) {
     note(reach);
@@ -140,6 +142,8 @@ PlacementInputs ControllerEnd::inputs() const {
   for (const auto& [ledger, reach] : ledgers_) {
     if (is_recent(reach, node_.config().ledger.retention)) inputs.ledgers.insert(ledger);
   }
+  if (const auto kept = last_terms_.find(station_.roster().ledger()); kept != last_terms_.end())
+    inputs.last_terms = kept->second;
   // The store that this one replaces may have had a ledger, of which no disk is left.
   if (station_.roster().histories().empty() && store_.epoch().replaces_another())
     inputs.ledgers.insert(store_.epoch().resumed_ms);  // Any id but zero will do.

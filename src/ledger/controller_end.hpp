@@ -39,6 +39,7 @@ class ControllerEnd {
   store::Store& store_;
   std::map<NodeId, Heard> heard_;
   std::map<std::uint64_t, Reach> ledgers_;  ///< The latest word of each that keepers know.
+  std::map<std::uint64_t, std::map<NodeId, TermNumber>> last_terms_;  ///< By ledger.
   Station station_;
   const Instant started_ = Clock::now();
   Instant committed_;

@@ -1,15 +1,11 @@
 """A store that has lost its last rosters must not let the voters of an older one run paid keys again."""
 import time
 
-import pytest
-
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, together, until
 
 KEYS = [f"order-{n}" for n in range(30)]
-CAUSE = "a replaced store takes the newest roster that it hears for the last"
 
 
 def pay_without(mesh, *voters):
@@ -27,8 +23,7 @@ def check_retries(mesh):
     time.sleep(15)
     together(lambda key: mesh.ask(key=key), KEYS)
     most_runs = max(mesh.runs(key) for key in KEYS)
-    with excused_if(most_runs == 2):
-        assert most_runs == 1
+    assert most_runs == 1
 
 
 def test_no_key_runs_again_when_a_forced_store_has_an_old_roster():
@@ -51,7 +46,6 @@ def test_no_key_runs_again_when_a_refounded_store_hears_an_old_roster():
     check_retries(mesh)
 
 
-@pytest.mark.open_bug(CAUSE)
 def test_no_key_runs_again_when_two_blank_controllers_join_one_that_was_away():
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, controllers=3).up()
     pay_without(mesh, "b1", "c-3")
@@ -61,7 +55,6 @@ def test_no_key_runs_again_when_two_blank_controllers_join_one_that_was_away():
     check_retries(mesh)
 
 
-@pytest.mark.open_bug(CAUSE)
 def test_no_key_runs_again_when_an_edit_leaves_only_a_controller_that_was_away():
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, controllers=3).up()
     pay_without(mesh, "b1", "c-3")

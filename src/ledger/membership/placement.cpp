@@ -41,6 +41,11 @@ class Placer {
       look_for_missed_terms(Seats(current_));
       look_for_missed_terms(Seats(with_nodes_of(inputs_.wish, current_)));
     }
+    for (const auto& [node, term] : inputs_.last_terms) {
+      if (term.value <= current_.version()) continue;
+      may_lack_terms_ = true;
+      if (!voters_.contains(node) && !name_of(node).empty()) may_have_terms_.insert(node);
+    }
     ByRange<History> histories;
     for (Range range = 0; range < kRangeCount; ++range) {
       histories[range] = is_first ? first_history() : layout.history(range);
@@ -322,7 +327,7 @@ class Placer {
   std::uint64_t last_version_;
   std::map<NodeId, Voter> voters_;
   std::set<NodeId> awaited_;
-  std::set<NodeId> may_have_terms_;  ///< Absent gateways that may know of terms which the roster lacks.
+  std::set<NodeId> may_have_terms_;  ///< Absent nodes that may know of terms which the roster lacks.
   bool may_lack_terms_ = false;
   bool is_loss_certain_ = false;
   Roster next_;
@@ -333,9 +338,11 @@ class Placer {
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs) {
   Placement placement = Placer(current, inputs, current.version()).run();
-  const bool skips = inputs.least_version > current.version() && placement.next &&
+  std::uint64_t least = inputs.least_version;
+  for (const auto& [node, term] : inputs.last_terms) least = std::max<std::uint64_t>(least, term.value);
+  const bool skips = least > current.version() && placement.next &&
                      placement.stuck_ranges == 0 && !current.histories().empty();
-  return skips ? Placer(current, inputs, inputs.least_version).run() : placement;
+  return skips ? Placer(current, inputs, least).run() : placement;
 }
 
 void LossClock::note(const Roster& roster, const RangeSet& lost, Instant now) {

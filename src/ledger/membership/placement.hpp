@@ -48,6 +48,7 @@ struct PlacementInputs {
   std::uint64_t least_version = 0;
   /// The store's founding if it replaces another, whose last rosters it may lack. Otherwise 0.
   std::uint64_t replaced_ms = 0;
+  std::map<NodeId, TermNumber> last_terms;  ///< That each voter has known of, by the keepers' word.
 };
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs);

@@ -68,6 +68,8 @@ void Keeper::receive(config::NodeId voter, std::string_view body) {
   reach->set_unix_s(std::time(nullptr));
   if (reach->wants_receipt()) owed_[voter] = reach->serial();
   const auto [kept, is_first] = reaches_.try_emplace(voter.value);
+  if (kept->second.ledger() == reach->ledger())
+    reach->set_last_term(std::max(reach->last_term(), kept->second.last_term()));
   if (!is_first) keep_other_logs(*reach, std::move(kept->second));
   kept->second = std::move(*reach);
   has_news_ = true;

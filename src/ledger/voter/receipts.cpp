@@ -23,6 +23,9 @@ Receipts::Receipts(NodeId self, std::uint64_t seed, Links links)
 void Receipts::configure(Nodes nodes, Layout layout) {
   nodes_ = std::move(nodes);
   layout_ = std::move(layout);
+  const TermNumber earlier = std::exchange(last_term_, {});
+  for (const Range range : layout_.samples()) last_term_ = std::max(last_term_, layout_.open_term(range).number);
+  serial_ += last_term_ > earlier ? 1 : 0;
   keepers_ = nodes_.controllers;
   keepers_.insert(nodes_.sites.begin(), nodes_.sites.end());
   // With no other host, another node's files are the best that there is.
@@ -74,6 +77,7 @@ void Receipts::want_receipt(Instant now) {
 void Receipts::tell(const std::set<NodeId>& keepers, bool wants_receipt) {
   if (checked_run_ == 0 || run_of(reach_) != checked_run_) return;
   reach_.set_serial(serial_);
+  reach_.set_last_term(reach_.ledger() == layout_.ledger() ? last_term_.value : 0);
   reach_.set_wants_receipt(wants_receipt);
   reach_.clear_sites();
   for (const auto& [site, first] : named_) reach_.add_sites(site.value);

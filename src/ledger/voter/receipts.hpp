@@ -77,6 +77,7 @@ class Receipts {
   Links links_;
   Nodes nodes_;
   Layout layout_;
+  TermNumber last_term_;
   bool are_needed_ = false;
   bool expects_reach_ = false;
   std::set<NodeId> keepers_;
