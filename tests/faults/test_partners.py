@@ -1,9 +1,11 @@
 """A listed partner is served, whatever was restarted or banned before."""
 import time
 
+from test_lifted_bans import earn_ban
+
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.shell import background, paced, require, together, until
+from rig.shell import background, paced, require, until
 
 PARTNER = "100.64.9.9"
 PARTNERS = f'[gateway]\npartners = ["{PARTNER}/32"]\n'
@@ -39,11 +41,8 @@ def test_a_partner_gets_new_connections_after_a_sites_restart():
 
 
 def test_a_banned_merchant_is_served_once_it_is_a_partner():
-    def flood(client):
-        until(lambda: client.ask(timeout=2).failure and "banning" in mesh.log("a1"), 60, 0)
     mesh = Mesh(cap=20).up()
-    together(flood, [mesh.client(PARTNER) for _ in range(40)])
-    require(until(lambda: f"drop {PARTNER}" in mesh.must("rules list --list abusers"), 20), "it was not banned")
+    earn_ban(mesh, PARTNER)
     mesh.extra = PARTNERS
     mesh.init()
     mesh.reload()
