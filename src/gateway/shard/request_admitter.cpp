@@ -160,19 +160,18 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   [[nodiscard]] bool is_known_read() const override { return is_known_read_; }
 
+  std::shared_ptr<void> take_place() override {
+    if (!std::exchange(has_place_, false)) return nullptr;
+    --admitter_.report_.levels.at_applications;
+    return {&admission_, [request = request_](admission::Shard* shard) { shard->finish(request); }};
+  }
+
   std::function<void(bool)> report_watched() override {
     free_unused_key();
     close();
     const auto permit = std::make_shared<std::optional<admission::Permit>>(std::move(permit_));
     permit_.reset();
-    // The application may still be working on it.
-    std::shared_ptr<admission::Shard> place;
-    if (std::exchange(has_place_, false)) {
-      place = {&admission_, [request = request_](admission::Shard* shard) { shard->finish(request); }};
-      --admitter_.report_.levels.at_applications;
-    }
-    return [permit, place](bool is_settled) mutable {
-      place.reset();
+    return [permit](bool is_settled) {
       if (is_settled && *permit) (*permit)->settle();
       permit->reset();
     };

@@ -352,9 +352,13 @@ void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
     std::shared_ptr<Service> service;  // whose pool the lease needs
     Pool::Lease lease;
   };
+  // Its server may still be working on it. One that gets no more requests must not keep them from the others.
+  auto review = [place = ticket_->take_place(), &context = context_, server = lease.application()]() mutable {
+    if (!context.servers_in_use.contains(server)) place.reset();
+  };
   context_.abandoned.watch(stream,
                            [kept = std::make_shared<Kept>(service_, std::move(lease)),
-                            report = ticket_->report_watched()](bool is_settled) { report(is_settled); });
+                            report = ticket_->report_watched()](bool is_settled) { report(is_settled); }, std::move(review));
 }
 
 Task<Next> Exchange::take_detour(Verdict::Detour route) {

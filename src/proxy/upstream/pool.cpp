@@ -284,6 +284,14 @@ void Pool::close_stale(Instant now) {
   }
 }
 
+std::set<Endpoint> Pool::unbarred() const {
+  std::set<Endpoint> servers;
+  for (const Member& member : members_) {
+    if (member.health != Health::barred) servers.insert(member.endpoint);
+  }
+  return servers;
+}
+
 size_t Pool::connections() const {
   size_t count = 0;
   for (const Member& member : members_) count += member.load->busy + member.resting.size();

@@ -22,6 +22,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "base/address.hpp"
@@ -116,6 +117,7 @@ class Pool {
   void succeed(Pool& old);
   /// Those that are left out are well.
   void set_health(std::map<Endpoint, Health> health);
+  [[nodiscard]] std::set<Endpoint> unbarred() const;
   /// Closes one connection to it, as soon as one is idle. A server with a process for each can then take
   /// another.
   void give_up_one(const Endpoint& application);

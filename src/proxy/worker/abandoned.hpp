@@ -17,8 +17,8 @@ class Abandoned {
   /// It must keep the stream alive. `is_settled` is false if the connection failed, and so told nothing.
   using OnEnd = std::function<void(bool is_settled)>;
 
-  /// Only for a request that has arrived whole. Reset the connection of any other.
-  void watch(Stream& stream, OnEnd on_end);
+  /// Only for a request that has arrived whole. Reset the connection of any other. Each sweep calls `review`.
+  void watch(Stream& stream, OnEnd on_end, std::function<void()> review = {});
   /// Call it a few times a second.
   void sweep();
   [[nodiscard]] bool empty() const { return watches_.empty(); }
@@ -27,6 +27,7 @@ class Abandoned {
   struct Watch {
     Stream* stream;
     OnEnd on_end;
+    std::function<void()> review;
   };
 
   std::list<Watch> watches_;

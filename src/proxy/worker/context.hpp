@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/random.hpp"
@@ -73,6 +74,7 @@ struct Context {
   AccessLog access_log;
   Counters counters;
   wire::Conditions conditions;
+  std::set<Endpoint> servers_in_use;  ///< Listed, and not barred.
   bool is_refusing = false;  ///< The process is about to end, so no request may begin to run.
   Duration idle_timeout{};
   Duration application_timeout{};

@@ -211,6 +211,7 @@ void Server::set_conditions(wire::Conditions conditions) {
 
 void Server::apply_conditions() {
   hiders_.set_conditions(context_.conditions);
+  context_.servers_in_use.clear();
   for (const auto& [name, service] : services_) {
     std::map<Endpoint, Pool::Health> health;
     for (const auto& sick : context_.conditions.sick_applications()) {
@@ -219,6 +220,7 @@ void Server::apply_conditions() {
           sick.barred() ? Pool::Health::barred : Pool::Health::sick;
     }
     service->pool.set_health(std::move(health));
+    context_.servers_in_use.merge(service->pool.unbarred());
     std::vector<std::string> ticket_keys;
     for (const auto& key : context_.conditions.ticket_keys().keys()) {
       if (key.service() == name) ticket_keys.push_back(key.secret());

@@ -140,6 +140,8 @@ class Ticket {
   /// The final report for a request that is given up while it may still be read. Call what it returns once
   /// its connection has shown that this is over, or has failed. That may be after the ticket's end.
   virtual std::function<void(bool is_settled)> report_watched() = 0;
+  /// Its place among its service's requests in flight, which is given up with the last copy.
+  virtual std::shared_ptr<void> take_place() { return nullptr; }
   /// `stored` is the answer for the ledger, if there is a claim and the answer is short enough.
   virtual void report_answered(int status, std::optional<std::string> stored) = 0;
   /// Its client has had a 4xx status from an application, here or on a detour.
