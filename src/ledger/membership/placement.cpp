@@ -340,8 +340,8 @@ Placement place_ranges(const Roster& current, const PlacementInputs& inputs) {
   Placement placement = Placer(current, inputs, current.version()).run();
   std::uint64_t least = inputs.least_version;
   for (const auto& [node, term] : inputs.last_terms) least = std::max<std::uint64_t>(least, term.value);
-  const bool skips = least > current.version() && placement.next &&
-                     placement.stuck_ranges == 0 && !current.histories().empty();
+  const bool skips = least > current.version() && placement.next && placement.stuck_ranges == 0 &&
+                     !current.histories().empty();
   return skips ? Placer(current, inputs, least).run() : placement;
 }
 

@@ -24,7 +24,8 @@ void Receipts::configure(Nodes nodes, Layout layout) {
   nodes_ = std::move(nodes);
   layout_ = std::move(layout);
   const TermNumber earlier = std::exchange(last_term_, {});
-  for (const Range range : layout_.samples()) last_term_ = std::max(last_term_, layout_.open_term(range).number);
+  for (const Range range : layout_.samples())
+    last_term_ = std::max(last_term_, layout_.open_term(range).number);
   serial_ += last_term_ > earlier ? 1 : 0;
   keepers_ = nodes_.controllers;
   keepers_.insert(nodes_.sites.begin(), nodes_.sites.end());

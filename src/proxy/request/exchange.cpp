@@ -356,9 +356,11 @@ void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
   auto review = [place = ticket_->take_place(), &context = context_, server = lease.application()]() mutable {
     if (!context.servers_in_use.contains(server)) place.reset();
   };
-  context_.abandoned.watch(stream,
-                           [kept = std::make_shared<Kept>(service_, std::move(lease)),
-                            report = ticket_->report_watched()](bool is_settled) { report(is_settled); }, std::move(review));
+  context_.abandoned.watch(
+      stream,
+      [kept = std::make_shared<Kept>(service_, std::move(lease)),
+       report = ticket_->report_watched()](bool is_settled) { report(is_settled); },
+      std::move(review));
 }
 
 Task<Next> Exchange::take_detour(Verdict::Detour route) {

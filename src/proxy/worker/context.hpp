@@ -75,7 +75,7 @@ struct Context {
   Counters counters;
   wire::Conditions conditions;
   std::set<Endpoint> servers_in_use;  ///< Listed, and not barred.
-  bool is_refusing = false;  ///< The process is about to end, so no request may begin to run.
+  bool is_refusing = false;           ///< The process is about to end, so no request may begin to run.
   Duration idle_timeout{};
   Duration application_timeout{};
   Usage usage;
