@@ -11,8 +11,8 @@
 namespace seawall::proxy {
 namespace {
 
-/// A server that closes sooner has not just tired of a silent client.
-constexpr Duration kLeastIdleTimeout = 1s;
+/// An end that closes sooner has not tired of the other's silence.
+constexpr Duration kLeastTimeout = 1s;
 /// A drain that is closing takes this for a gap between messages.
 constexpr Duration kLull = 5s;
 /// A client that has closed its side is taken to wait for an answer, until the link has been silent so long.
@@ -202,7 +202,7 @@ Task<Ending> Passthrough::carry(Stream& application, Ticket& ticket) {
   Pump up(client_, application);
   Pump down(application, client_);
   idle_.note_movement(Clock::now());
-  bool has_asked = false;
+  std::optional<Instant> last_asked;
   while (!banned_) {
     if (is_held_ && rest() == Rest::at_rest) {
       co_await fiber_.wait(Fiber::kNever);
@@ -214,11 +214,12 @@ Task<Ending> Passthrough::carry(Stream& application, Ticket& ticket) {
     sent_bytes_ += sent;
     context_.counters.passed_bytes() += received + sent;
     const Instant now = Clock::now();
-    has_asked |= received > 0;
+    if (received > 0) last_asked = now;
     if (sent > 0 || up.state() == Pump::State::finished || up.state() == Pump::State::sender_failed ||
         down.state() == Pump::State::receiver_failed) {
-      count(Served::answered);
-    } else if (down.state() != Pump::State::open && (has_asked || now < began_ + kLeastIdleTimeout)) {
+      const bool gave_up = sent == 0 && last_asked && now > *last_asked + kLeastTimeout;
+      count(gave_up ? Served::failed : Served::answered);
+    } else if (down.state() != Pump::State::open && (last_asked || now < began_ + kLeastTimeout)) {
       count(Served::failed);
     }
     is_held_up_ = !client_.input.empty() || !application.input.empty();
