@@ -80,7 +80,11 @@ void LimitSharing::tell_spending() {
   }
   const std::string message = spending.SerializeAsString();
   for (const mesh::Peer& peer : mesh_.peers(config::Role::gateway)) {
-    if (can_tell(peer)) mesh_.send_message(peer.id, mesh::Topic::abuse, as_bytes(message));
+    if (can_tell(peer)) {
+      mesh_.send_message(peer.id, mesh::Topic::abuse, as_bytes(message));
+    } else {
+      next_sets_[peer.id] = 0;
+    }
   }
 }
 

@@ -1,5 +1,5 @@
 // Makes limits hold across the mesh, and across restarts. A gateway tells the others what its clients spend,
-// tells all that it has counted on each new session, and leaves that to its own next process.
+// tells all that it has counted to any that may have missed some, and leaves that to its own next process.
 #pragma once
 
 #include <map>
