@@ -98,6 +98,7 @@ class Transport final : Lane::Control {
   std::map<SessionId, Attempt> attempts_;
   absl::flat_hash_map<SessionId, IpAddress> hello_sources_;
   std::deque<std::pair<SessionId, std::uint64_t>> hellos_;  // its keys with their Unix times, oldest first
+  absl::flat_hash_map<NodeId, std::uint64_t> latest_dates_ns_;  // by each dialler's own clock
   std::uint64_t remembers_since_ns_ = unix_ns();
   absl::flat_hash_map<NodeId, RunId> replaced_runs_;
   std::map<NodeId, Mismatch> mismatches_;

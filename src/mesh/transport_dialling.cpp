@@ -114,9 +114,12 @@ bool Transport::receive_date(const Flight& date, const Route& route) {
   const auto sent_ns = wire::take<wire::U64>(content);
   if (!sent_ns || route.via != kDirect) return false;
   remembers_since_ns_ = std::min(remembers_since_ns_, unix_ns());  // the clock may have been set back
-  // One that is older than a working session was lost on its way, and is needed no more.
+  // One that is older than a working session is needed no more, whichever of the two clocks says so.
+  std::uint64_t& latest_ns = latest_dates_ns_[NodeId{date.header.from}];
+  latest_ns = std::max(latest_ns, sent_ns->value());
   const Session* held = find_session({date.header.from});
-  const std::uint64_t opened_ns = held != nullptr && held->peer.reachable ? held->opened_ns : 0;
+  const std::uint64_t opened_ns =
+      held != nullptr && held->peer.reachable ? std::max(held->opened_ns, latest_ns) : 0;
   if (*sent_ns >= std::max(remembers_since_ns_, opened_ns))
     note_hello_source({date.header.session}, route.endpoint.address);
   return true;

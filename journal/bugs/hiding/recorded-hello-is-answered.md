@@ -9,6 +9,8 @@ A challenge would need no clock, but is itself a response. The time could not go
 
 **Cost.** A site behind a NAT whose clock is slow needs a relay after the listener's restart, or waits that long.
 
-**What is left.** A recording is still answered if it is of a node of 0.4.0, if the running listener never got the original and still cannot reach its sender, or if the dialler's clock was so fast that its time lies after the restart.
+**A gap in that fix,** found by a model tester: a fast clock dated the recording after the restart. So while a session works, a time also counts only if it is the latest from its sender (tests/faults/test_hellos_from_fast_clocks.py).
+
+**What is left.** A recording of a node of 0.4.0 is still answered. So is one whose sender is out of reach, if the original was lost or a fast clock dated it after the restart.
 
 **Test.** tests/faults/test_recorded_hellos.py, `TransportTest.AfterARestartARecordedHelloGetsNoAnswerAndASiteBehindANatDoes` and `AHelloThatWasLost*`.
