@@ -6,6 +6,7 @@
 
 #include "flows/segments.hpp"
 #include "tests/flows/rig.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::flows {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 using packet::TcpPacket;
 
 constexpr int kLosses = 10;
+constexpr int kAnswerBytes = 5000;
 
 class Stalls : public RigOnEitherTcp {
  protected:
@@ -40,6 +42,25 @@ class Stalls : public RigOnEitherTcp {
     return unheard;
   }
 
+  int bytes_missing_after_a_sites_death(Call& made, bool closes) {
+    route = [](const auto&) { return std::nullopt; };
+    delivers = [](ByteView) { return false; };
+    std::string answer(kAnswerBytes, 'a');
+    say(made.server.socket, answer);
+    if (closes) made.server.socket = {};
+    const Instant verdict = now + 1s;
+    EXPECT_TRUE(in_real_time([&] { return now >= verdict; }));
+    kill_site(0);
+    delivers = [](ByteView) { return true; };
+    int missing = kAnswerBytes;
+    EXPECT_TRUE(in_real_time([&] {
+      missing -= std::max<int>(::recv(made.client.get(), answer.data(), answer.size(), MSG_DONTWAIT), 0);
+      return missing == 0 || now >= verdict + 5s;
+    }));
+    EXPECT_EQ(answer, std::string(kAnswerBytes, 'a'));
+    return missing;
+  }
+
   static tcp_info info_of(const UniqueFd& socket) {
     tcp_info info{};
     socklen_t size = sizeof info;
@@ -63,6 +84,24 @@ TEST_P(Stalls, EndForARequestThatWentToADeadSite) {
   lose_requests(1);
   say(made.client, "pay");
   EXPECT_TRUE(comes_out_of([&] { return AnySocket(made.server.socket); }));
+}
+
+TEST_P(Stalls, EndForAWholeAnswerThatWentToADeadSiteThoughItsClientIsNotHeard) {
+  Call made = call();
+  EXPECT_EQ(bytes_missing_after_a_sites_death(made, false), 0);
+  route = [](const auto&) { return 1; };
+  EXPECT_TRUE(converses(made));
+}
+
+TEST_P(Stalls, EndForAWholeAnswerThatWentToADeadSiteAndWasTheLast) {
+  Call made = call();
+  const int missing = bytes_missing_after_a_sites_death(made, true);
+  if (tcp_kind == TcpKind::kernel) {
+    test::OpenBug("a closed socket does not give its bytes back")
+        .expect_at_most("missing bytes", missing, 0, kAnswerBytes);
+  } else {
+    EXPECT_EQ(missing, 0);
+  }
 }
 
 TEST_P(Stalls, EndForAnIdleConnectionOnceOthersShowThatItsLinkIsFull) {

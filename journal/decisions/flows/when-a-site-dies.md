@@ -11,7 +11,7 @@ Its clients can hear, since replies leave by another site after a second. They c
 With both, the same seed kept 1,882 of 1,906.
 
 Repeating everything at each timeout would need no word of the site. It would also send each answer three times more on a full link, where only the acknowledgements are lost.
-A connection that the kernel has still gets the rest of its answer only once it is heard.
+[The same is done](../../bugs/flows/answer-dies-with-its-site.md) for connections that the kernel has, or that have been closed.
 
 A bot behind a dead site is spared too, but it can add no connection meanwhile. If the tables fill with spared connections, sites refuse SYNs.
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRestBeforeTakingBack = 2s;
 constexpr int kMostPacketsInATurn = 2048;
 constexpr int kMostTakenBackInATick = 256;
+/// Outlasts the wait for a verdict on a site.
+constexpr Duration kLastWordsKept = 3s;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ std::unique_ptr<TcpConnection> HybridTcp::open(const TcpState& state, Instant no
   auto connection = std::make_unique<TcpConnection>(*this, state, now);
   if (const auto older = connections_.find(state.flow); older != connections_.end()) detach(**older);
   closing_.erase(state.flow);
+  last_words_.erase(state.flow);
   connections_.insert(connection.get());
   return connection;
 }
@@ -142,9 +145,17 @@ void HybridTcp::nudge(const packet::Flow& flow, std::uint32_t acknowledged) {
 }
 
 void HybridTcp::retransmit_all(const packet::Flow& flow, Instant now) {
+  if (const auto found = last_words_.find(flow); found != last_words_.end())
+    return found->second.fast.retransmit_all(now, output_at(now));
+  if (const auto found = closing_.find(flow); found != closing_.end())
+    return found->second.retransmit_all(now, output_at(now));
   const auto found = connections_.find(flow);
-  if (found != connections_.end() && !(*found)->is_in_kernel())
-    (*found)->fast_.retransmit_all(now, output_at(now));
+  if (found == connections_.end()) return;
+  TcpConnection& connection = **found;
+  if (!connection.is_in_kernel()) return connection.fast_.retransmit_all(now, output_at(now));
+  std::string unacknowledged;
+  if (const auto state = KernelTcp::peek(connection.socket_, connection.fast_.state(now), unacknowledged))
+    FastPath(*state, now).send(as_bytes(unacknowledged), now, output_at(now));
 }
 
 // When a window has closed on bytes in flight, Linux bears silence for only twice kLongestTimeout. So it is
@@ -213,6 +224,8 @@ UniqueFd HybridTcp::make_socket(FastPath& fast, Instant now) {
                         ? kernel_.restore(state, fast.unacknowledged(), fast.has_finished(),
                                           fast.round_trip(), *fast.client_timestamp())
                         : kernel_.restore(state, fast.unacknowledged(), fast.has_finished());
+  if (socket && fast.has_finished() && !fast.unacknowledged().empty())
+    last_words_.insert_or_assign(fast.flow(), LastWords{fast, now + kLastWordsKept});
   if (socket && fast.client_has_finished()) kernel_.repeat_clients_fin(state);
   return socket;
 }
@@ -265,6 +278,7 @@ void HybridTcp::tick(Instant now) {
        ++count) {
     take_back(in_kernel_.front(), now);
   }
+  absl::erase_if(last_words_, [now](const auto& entry) { return now >= entry.second.until; });
   absl::erase_if(closing_, [&](auto& entry) {
     if (!entry.second.has_lost_fin(now)) return entry.second.has_lingered(now);
     leave_to_kernel(entry.second, now);

@@ -40,7 +40,8 @@ class HybridTcp {
   void receive_too_big(const packet::Flow& flow, ByteView ip, Instant now);
   /// Halves the wait before the next retransmission. `acknowledged` is the number that the client expects.
   void nudge(const packet::Flow& flow, std::uint32_t acknowledged);
-  /// See FastPath::retransmit_all(). The kernel repeats only the oldest segment.
+  /// See FastPath::retransmit_all(). It also does that for the kernel, which would repeat only the oldest
+  /// segment.
   void retransmit_all(const packet::Flow& flow, Instant now);
   /// Keeps a connection whose client has closed its window, and fallen silent, from being given up.
   void repeat_closed_window(const packet::Flow& flow, std::uint32_t received, std::uint32_t acknowledged);
@@ -69,6 +70,11 @@ class HybridTcp {
     bool operator()(const auto& one, const auto& other) const { return of(one) == of(other); }
   };
 
+  /// A connection as it went to the kernel with its FIN sent. Such a socket does not give its bytes back.
+  struct LastWords {
+    FastPath fast;
+    Instant until;
+  };
   struct Deferred {
     std::vector<Bytes> packets;
     size_t bytes = 0;
@@ -96,6 +102,7 @@ class HybridTcp {
   Output output_;
   absl::flat_hash_set<TcpConnection*, ByFlow, ByFlow> connections_;
   absl::flat_hash_map<packet::Flow, FastPath> closing_;  // those that their users have closed
+  absl::flat_hash_map<packet::Flow, LastWords> last_words_;
   absl::flat_hash_map<packet::Flow, Deferred> deferred_;
   List unsettled_;  // on the fast path: they owe or await an acknowledgement, or want a socket
   List in_kernel_;  // by when they were last heard

@@ -212,6 +212,13 @@ std::optional<TcpState> KernelTcp::park(int socket, TcpState state, std::string&
   return frozen;
 }
 
+std::optional<TcpState> KernelTcp::peek(int socket, TcpState state, std::string& unacknowledged) {
+  if (queued(socket, SIOCOUTQ) == 0) return std::nullopt;
+  const std::optional<TcpState> seen = park(socket, state, unacknowledged);
+  set(socket, TCP_REPAIR, TCP_REPAIR_OFF_NO_WP);
+  return seen;
+}
+
 void KernelTcp::write(ByteView packet) const {
   // A packet that the device will not take is lost like any other.
   [[maybe_unused]] const ssize_t size = ::write(device_.get(), packet.data(), packet.size());

@@ -35,6 +35,8 @@ class KernelTcp {
   [[nodiscard]] static bool is_busy(int socket);
   /// As retire(), for any that is not busy and has been read. Its client must repeat what came beyond a gap.
   [[nodiscard]] static std::optional<TcpState> park(int socket, TcpState state, std::string& unacknowledged);
+  /// The same, but the socket goes on.
+  [[nodiscard]] static std::optional<TcpState> peek(int socket, TcpState state, std::string& unacknowledged);
 
   void write(ByteView packet) const;
   /// The kernel's next packet, good until the next call. Empty if there is none.
