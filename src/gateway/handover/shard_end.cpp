@@ -5,7 +5,6 @@
 
 #include <boost/asio/io_context.hpp>
 
-#include "config/key_scope.hpp"
 #include "gateway/handover/socket_store.hpp"
 #include "gateway/shard/client_transport.hpp"
 
@@ -53,8 +52,8 @@ void ShardEnd::resume(Connection state, UniqueFd application) {
   for (const bool is_renamed : {false, true}) {
     for (size_t index = 0; index < services.size() && !connection; ++index) {
       const std::string& name = services[index].name;
-      if ((is_renamed ? config::key_settings(node_.config(), name).former_name : name) ==
-              state.proxy().service() &&
+      if ((is_renamed ? shard_.server().was_named(name, state.proxy().service())
+                      : name == state.proxy().service()) &&
           (services[index].protocol == config::Protocol::tcp) == state.proxy().has_passthrough())
         connection = tunnel_.resume(state.tcp(), index);
     }

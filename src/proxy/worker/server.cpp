@@ -18,7 +18,8 @@ constexpr Duration kLagPeriod = 25ms;
 bool succeeds(const wire::Service& next, const Service& old) {
   return std::ranges::any_of(endpoints_of(next), std::bind_front(&Service::is_at, &old)) &&
          next.has_passthrough() == old.passthrough.has_value() &&
-         (next.name() == old.name || next.keys().former().service() == old.name);
+         (next.name() == old.name || next.keys().former().service() == old.name ||
+          std::ranges::count(next.former_names(), old.name) > 0);
 }
 
 /// While nodes differ in their description, its home may have let in a client that this gateway would not.

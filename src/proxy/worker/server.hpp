@@ -46,6 +46,9 @@ class Server {
   [[nodiscard]] bool can_evict(const std::string& service) const {
     return !services_.at(service)->passthrough;
   }
+  [[nodiscard]] bool was_named(const std::string& service, const std::string& name) const {
+    return std::ranges::count(services_.at(service)->former_names, name) > 0;
+  }
   /// For the transports of its clients.
   Poller& poller() { return context_.poller; }
   /// `number` is the caller's name for the connection, and `service` is any at its endpoint. An exempt client

@@ -1,0 +1,43 @@
+"""A service that gets a new name keeps its connections and its limits."""
+import time
+
+import pytest
+from test_lagging_clients import answer_to, serve_link
+from test_service_limits import arrivals, open_links
+
+from rig.links import start_with_links
+from rig.mesh import Mesh
+from rig.open_bug import excused_if
+from rig.shell import background, require, together, until
+
+
+@pytest.mark.parametrize("how", ["reload", "restart"])
+def test_passthrough_links_outlast_a_new_name(how):
+    mesh = start_with_links(serve_link)
+    links = open_links(mesh, 6)
+    require(len(links) == 6, "the links did not open")
+    mesh.services[1].name = "wire"
+    mesh.init()
+    mesh.reload("c-1", "s1")
+    mesh.install("a1")
+    mesh.reload("a1") if how == "reload" else mesh.must("restart a1")
+    time.sleep(4)
+    working = sum(answer_to(sock, b"hello") == b"hello" for sock in links)
+    assert working == 6 and len(open_links(mesh, 6)) == 6
+
+
+@pytest.mark.parametrize("name", ["payments", pytest.param("charges", marks=pytest.mark.open_bug("requests in flight are counted by name"))])
+def test_max_in_flight_holds_through_a_new_name(name):
+    mesh = Mesh(extra="[gateway.service.payments]\nmax_in_flight = 8\n").up()
+    for _ in range(8):
+        background(lambda: mesh.ask("/slow?delay=60", timeout=70))
+    require(until(lambda: len(arrivals(mesh, "/slow")) == 8, 10), "the places were not taken")
+    if name != "payments":
+        mesh.services[0].name, mesh.extra = name, mesh.extra.replace("payments", name) + 'former_name = "payments"\n'
+    mesh.init()
+    mesh.reload()
+    time.sleep(3)
+    together(lambda _: mesh.ask("/slow?delay=60", timeout=3), range(12))
+    in_flight = len(arrivals(mesh, "/slow"))
+    with excused_if(in_flight <= 16):
+        assert in_flight == 8
