@@ -267,16 +267,19 @@ void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function
         {holds ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns())), has_bequeathed});
     place += id < self_ && !has_bequeathed ? 1 : 0;
   }
-  limit.portion = limit.division.update({limit.whole, limit.home, siblings, place, limit.for_partners}, part, held, waiting, now);
+  limit.portion = limit.division.update({limit.whole, limit.home, siblings, place, limit.for_partners}, part,
+                                        held, waiting, now);
 }
 
 void Supervisor::divide_limits(Duration elapsed, Instant now) {
   for (Service& service : services_) {
     Counts::Service& shared = counts_.services[service.number];
     const int waiting = counts_[Counts::held_back_for(service.number)];
-    service.partners_rate.add(shared.partners_granted.exchange(0) / std::max(to_seconds(elapsed), 1e-3), elapsed);
+    service.partners_rate.add(shared.partners_granted.exchange(0) / std::max(to_seconds(elapsed), 1e-3),
+                              elapsed);
     service.in_flight.for_partners = std::max(counts_[Counts::partners_for(service.number)], 0);
-    service.rate.for_partners = service.in_flight.for_partners + static_cast<int>(service.partners_rate.value / kBusyLoad);
+    service.rate.for_partners =
+        service.in_flight.for_partners + static_cast<int>(service.partners_rate.value / kBusyLoad);
     if (service.rate.whole > 0) shared.granted.advance(now);
     divide(service.rate, shared.rate, [&] { return shared.granted.held(); }, waiting, now);
     divide(
