@@ -14,6 +14,7 @@ from rig.certificates import certificate
 from rig.client import Pool, request_bytes, tally
 from rig.mesh import Mesh
 from rig.network import spread
+from rig.open_bug import excused_if
 from rig.shell import paced, require, sh, spawn, until
 from test_application_deploys import logged, start_nginx
 
@@ -98,7 +99,7 @@ def read_until(sock, end):
 both_ways = pytest.mark.parametrize("tls", ["", "ssl"], ids=["h2c", "tls"])
 
 
-def pay_through_reloads(mesh, server, labels=("200",)):
+def pay_through_reloads(mesh, server):
     """The server is 60 ms away, so at each reload several payments are on their way to connections that it has closed."""
     spread(["app-a"], 0.06)
     pools = [Pool() for _ in range(20)]
@@ -107,7 +108,9 @@ def pay_through_reloads(mesh, server, labels=("200",)):
         for _ in range(10):
             time.sleep(0.9)
             server.send_signal(signal.SIGHUP)
-    assert sum(answer.label in labels for answer in answers.result()) == 1000, tally(answers.result())
+    labels = tally(answers.result())
+    with excused_if(labels.keys() == {"200", "502 outcome_unknown"} and labels["200"] >= 970):
+        assert labels == {"200": 1000}
     assert until(lambda: sorted(line[0] for line in logged()) == sorted(f"pay-{n}" for n in range(1000)), 5)
     require(mesh.metrics("a1")["proxy_refused_streams_total"] >= 10, "few payments crossed a reload")
 
@@ -119,13 +122,16 @@ def test_reloads_of_nginx_strand_no_key(tls):
     pay_through_reloads(mesh.up(), nginx)
 
 
+def with_node_18(mark):
+    return mark if sh("node --version").startswith("v18.") else lambda test: test
+
+
+@with_node_18(pytest.mark.open_bug("Node 18 may close a connection and then run a request that was on its way"))
 def test_sessions_that_node_closes_strand_no_key():
     mesh = mesh_for()
     Path("server.js").write_text(NODE)
     node = spawn("node", "node server.js", "app-a")
-    # Node 18 may close a connection and then run a request that was on its way, which it cannot answer.
-    answers_all = not sh("node --version").startswith("v18.")
-    pay_through_reloads(mesh.up(), node, ["200"] if answers_all else ["200", "502 outcome_unknown"])
+    pay_through_reloads(mesh.up(), node)
 
 
 def test_a_payment_that_the_server_behind_haproxy_drops_is_not_sent_again():

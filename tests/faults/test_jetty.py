@@ -44,6 +44,7 @@ def test_one_clients_rejected_uploads_strand_no_other_clients_payment_at_jetty()
     # On one core, a handler often ends before its body is parsed.
     http2_mesh(f"taskset -c {min(os.sched_getaffinity(0))} java -XX:-UsePerfData -cp {JARS}:. Shop")
     stranger, merchant, answers = Pool(port=443, tls=tls_context()), Pool(port=443, tls=tls_context()), []
+    assert stranger.ask(key="cookie", headers={"Cookie": "x" * 9000}).label == "431 head_too_large"
     for turn in range(4):
         paced((100, 90)[turn % 2], 5, lambda n: send(turn, n))
         if lost := tally(answers).get("502 outcome_unknown", 0):

@@ -96,6 +96,10 @@ class Transport : protected Poller::Listener {
   [[nodiscard]] virtual bool translates_to_http2() const { return false; }
   /// Whether such a peer has said that it did not, and will not, act on the last request.
   [[nodiscard]] virtual bool refused_request() const { return false; }
+  /// Whether that request's head was over the limit in the peer's settings.
+  [[nodiscard]] virtual bool exceeded_head_limit() const { return false; }
+  /// Between requests. Makes confirmed_request() false until the peer has shown that it is still there.
+  virtual void ask_to_confirm_again() {}
   /// Asks such a peer to confirm the head of the request that is written next, ahead of its body.
   virtual void ask_to_confirm_head() {}
   [[nodiscard]] virtual bool confirmed_head() const { return false; }

@@ -314,8 +314,9 @@ Task<Next> Exchange::forward() {
   }
   if (status_ != 0 || !trouble || trouble->refusal) lease->count_outcome(!result_.is_success());
   if (trouble && status_ == 0 && lease->stream().refused_request()) {
+    const bool is_too_large = lease->stream().exceeded_head_limit();
     lease.reset();
-    co_return co_await take_back();
+    co_return co_await take_back(is_too_large);
   }
   if (trouble && ticket_ && !ticket_->is_known_read()) {
     status_ != 0 ? ticket_->report_received() : abandon(std::move(*lease), is_delivered);
@@ -325,12 +326,12 @@ Task<Next> Exchange::forward() {
   co_return reply_.next();
 }
 
-// The request never ran, so it starts afresh, with a new permit. Of a long body, too much has gone.
-Task<Next> Exchange::take_back() {
+// The request never ran, so it starts afresh, with a new permit.
+Task<Next> Exchange::take_back(bool is_too_large) {
   ++context_.counters.refused_streams();
   ticket_->leave_key_unused(0);
   ticket_->report_received();
-  if (request_.is_long()) return refuse({Refusal::no_application});
+  if (is_too_large) return refuse({Refusal::head_too_large});
   return ask_again(++refused_streams_ > kMostResends);
 }
 

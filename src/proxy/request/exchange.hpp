@@ -61,7 +61,7 @@ class Exchange final : Relay::Policy {
   Task<Next> forward();
   Task<Next> take_detour(Verdict::Detour route);
   /// After the application has refused its stream.
-  Task<Next> take_back();
+  Task<Next> take_back(bool is_too_large);
   Task<Next> ask_again(bool found_no_application);
   void abandon(Pool::Lease lease, bool is_delivered);
   void on_uploaded() override {

@@ -64,7 +64,8 @@ class Relay {
   /// Whether the answer is what the whole request got, though the application may have left a body unread
   /// that was all here. One that came before any of the request had arrived was about the idle connection.
   bool answers_whole_request() {
-    return call_.is_delivered() || (!request_.is_long() && call_.has_begun_to_arrive());
+    const bool may_be_whole = !request_.is_long() || (call_.may_be_whole() && outcome().status >= 300);
+    return call_.is_delivered() || (may_be_whole && call_.has_begun_to_arrive());
   }
   /// Whether the client broke its request off, or let it stall, before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }

@@ -94,7 +94,9 @@ Call::Call(Context& context, const Service& service, Fiber& fiber, Stream& appli
   write_head(outgoing_, request.head(), framing_);
   if (expects_continue) fields.pop_back();
   add_body(request.start_of_body(), false);
-  take_tail();
+  holds_tail_ = request.is_long() && application.translates_to_http2();
+  holds_tail_ ? application.ask_to_confirm_head() : take_tail();
+  unsent_ = outgoing_;
   request_.restart_clock();
 }
 
@@ -119,6 +121,7 @@ void Call::take_tail() {
     application_.set_trailers(request_.trailers());
   add_body(request_.tail(), request_.is_whole());
   request_.tail().clear();
+  has_offered_end_ = request_.is_whole();
   unsent_ = outgoing_;
 }
 
@@ -154,16 +157,21 @@ bool Call::send_more() {
     const Io result = application_.try_send(unsent_);
     moved |= unsent_.size() < before;
     sent_bytes_ += before - unsent_.size();
-    if (result == Io::blocked) {
+    const bool awaits_server = holds_tail_ && !has_spoken_ && !application_.confirmed_head();
+    if (result == Io::blocked || (result == Io::done && awaits_server)) {
       was_held_up_ = true;
       break;
     }
     if (std::exchange(was_held_up_, false)) request_.restart_clock();
-    sent_whole_ = result == Io::done && request_.is_whole();
+    sent_whole_ = result == Io::done && has_offered_end_;
     if (sent_whole_ && final_status_ != 0) choose_ending();
     if (sent_whole_ && request_.is_long() && on_uploaded) on_uploaded();
     is_uploading_ = result == Io::done && !sent_whole_;  // after a failure an answer may still be there
     outgoing_.clear();
+    if (is_uploading_ && std::exchange(holds_tail_, false)) {
+      take_tail();
+      continue;
+    }
     if (!is_uploading_ || request_.stream().must_give_way()) break;
     bool blocked = false;
     client_trouble_ = request_.read_tail(blocked);

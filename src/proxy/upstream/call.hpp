@@ -43,6 +43,9 @@ class Call {
   bool is_delivered();
   /// Whether that host has acknowledged any of it.
   [[nodiscard]] bool has_begun_to_arrive() const { return application_.unacknowledged_bytes() < sent_bytes_; }
+  /// Whether its end has been offered for sending. The application may then have it, though its host has not
+  /// said so.
+  [[nodiscard]] bool may_be_whole() const { return has_offered_end_; }
   /// Whether some of the request has yet to arrive, and still may.
   bool is_delivering() { return is_uploading_ || (sent_whole_ && !is_delivered()); }
   /// Whether the client had broken the request off, or let it stall, when the application gave up on it.
@@ -81,7 +84,7 @@ class Call {
   bool has_taken_more();
   /// For how long the other end may do nothing.
   [[nodiscard]] Duration timeout() const;
-  [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty(); }
+  [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty() && !holds_tail_; }
   void on_application_gave_up();
   [[nodiscard]] bool is_body_safe_to_leave() const;
   [[nodiscard]] bool may_read_on() const;
@@ -113,6 +116,8 @@ class Call {
   std::uint64_t body_bytes_ = 0;  // that have been sent, or are in outgoing_
   std::string withheld_;          // the body behind those
   size_t padding_ = 0;            // at the end of what has arrived
+  bool holds_tail_ = false;  // while the server may yet turn the stream away, so that it can be sent again
+  bool has_offered_end_ = false;
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
   Instant last_sent_;

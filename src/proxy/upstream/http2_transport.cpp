@@ -248,6 +248,7 @@ void Http2Transport::submit_request() {
   if (head.has_item("TE", "trailers")) fields.push_back(h2_field("te", "trailers"));
   head.remove("Host");
   add_h2_fields(fields, head.fields);
+  for (const nghttp2_nv& field : fields) stream_.head_bytes += field.namelen + field.valuelen + 32;
   const bool has_body = !request.done() || !request.body().empty() || !request.trailers().empty();
   stream_.answer = Http2Answer(head.method == "HEAD");
   stream_.id = takes_requests()
@@ -311,6 +312,17 @@ void Http2Transport::shutdown() {
 
 bool Http2Transport::was_ended_by_peer() const {
   return stream_.was_reset_by_peer || stream_.is_refused || wire_.was_ended_by_peer();
+}
+
+bool Http2Transport::exceeded_head_limit() const {
+  return stream_.head_bytes >
+         nghttp2_session_get_remote_settings(session_.get(), NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE);
+}
+
+void Http2Transport::ask_to_confirm_again() {
+  stream_.is_confirmed = false;
+  nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, ping_for(stream_.id).data());
+  flush();
 }
 
 // A server also acknowledges a PING behind a request that it has turned away.

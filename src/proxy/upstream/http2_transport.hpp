@@ -39,6 +39,8 @@ class Http2Transport final : public Transport, H2Session::Handler {
   [[nodiscard]] int socket() const override { return wire_.socket(); }
   [[nodiscard]] bool translates_to_http2() const override { return true; }
   [[nodiscard]] bool refused_request() const override { return stream_.is_refused; }
+  [[nodiscard]] bool exceeded_head_limit() const override;
+  void ask_to_confirm_again() override;
   void ask_to_confirm_head() override { pings_next_head_ = true; }
   [[nodiscard]] bool confirmed_head() const override { return stream_.is_head_confirmed; }
   [[nodiscard]] std::optional<bool> confirmed_request() const override;
@@ -57,6 +59,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
     size_t owed_window = 0;  // for DATA that is still in text_
     size_t sent_bytes = 0;
     size_t sent_frames = 0;
+    size_t head_bytes = 0;  // as the protocol counts them
     bool is_sent = false;
     bool is_head_confirmed = false;
     bool is_confirmed = false;

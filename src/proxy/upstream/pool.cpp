@@ -23,6 +23,7 @@ constexpr Duration kBetweenPings = 10ms;
 /// Connections that must stay open past kMaxRest would pile up at their server, burst after burst. So beyond
 /// this many they are used again, if that server has left another open for kMaxRest longer.
 constexpr size_t kMostStale = 8;
+constexpr Duration kTimeForPing = 100ms;
 /// From a server's last look at an idle connection until its close.
 constexpr Duration kTimeToClose = 1ms;
 
@@ -148,6 +149,7 @@ Pool::Link Pool::take_resting_http2(Member& member, Instant now) const {
       continue;
     Resting found = std::move(member.resting[place]);
     member.resting.erase(member.resting.begin() + static_cast<std::ptrdiff_t>(place));
+    found.link.is_stale = now >= found.usable_until;
     const auto& stream = found.link.stream;
     if (now < std::max(found.usable_until, stream.get_deleter().until()) && stream->is_quiet())
       return std::move(found.link);
@@ -168,6 +170,18 @@ Task<> Pool::send_ahead(Fiber& fiber, Member& member, Link& link, const Use& use
   link = {};
 }
 
+Task<> Pool::try_stale(Fiber& fiber, Member& member, Link& link) {
+  const Lease while_waiting(*this, member, {});
+  Stream& stream = *link.stream;
+  stream.attach(&fiber);
+  stream.ask_to_confirm_again();
+  const Instant until = Clock::now() + link.round_trip + kTimeForPing;
+  bool has_time = true;
+  while (has_time && stream.confirmed_request() != true && !stream.was_ended_by_peer())
+    has_time = co_await fiber.wait(until);
+  if (stream.confirmed_request() != true || !stream.is_quiet()) link = {};
+}
+
 Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, Use use) {
   const Protocol protocol = use.is_websocket ? Protocol::http1 : protocol_;
   std::vector<const Member*> tried;
@@ -182,6 +196,7 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, U
     if (protocol == protocol_)
       link = protocol == Protocol::http2 ? take_resting_http2(member, now) : take_resting(member, now);
     link.sent_ahead = 0;
+    if (link.is_stale) co_await try_stale(fiber, member, link);
     if (link.stream && protocol == Protocol::http1 && !use.first_byte.empty())
       co_await send_ahead(fiber, member, link, use);
     if (!link.stream && !is_too_many(connections() + 1) && (tried.empty() || now < deadline)) {

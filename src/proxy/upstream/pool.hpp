@@ -56,6 +56,7 @@ class Pool {
     size_t sent_ahead = 0;
     bool had_body = false;  // with its last request
     bool is_reused = false;
+    bool is_stale = false;  // it has rested for so long that its server may be gone
   };
 
  public:
@@ -172,6 +173,8 @@ class Pool {
   static Link take_resting(Member& member, Instant now);
   /// Empties the link if its server turns out to have closed it.
   Task<> send_ahead(Fiber& fiber, Member& member, Link& link, const Use& use);
+  /// Empties the link unless its server answers.
+  Task<> try_stale(Fiber& fiber, Member& member, Link& link);
   Link take_resting_http2(Member& member, Instant now) const;
 
   Poller& poller_;

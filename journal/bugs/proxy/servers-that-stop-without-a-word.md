@@ -1,0 +1,15 @@
+# Some HTTP/2 servers strand payments when they stop
+
+**Open. Found by** model testers, in graceful stops under load.
+
+| Server | What it does | Measured |
+| --- | --- | --- |
+| Node 18 | Closes a connection, and then runs a request that was on its way | 1, 1 and 7 lost outcomes in 1,000 payments, through ten closes |
+| Hypercorn | Closes idle connections without GOAWAY, so a request can cross that | 1 of 1,200 in one stop. It had not run |
+| Jetty 9.4 | Sends GOAWAY, and closes 3 ms later | None of 1,200 in one stop. A tester had seen 6 |
+| grpcio | Answers `CANCELLED` for calls that it has accepted and not begun, which is stored | 4 of 1,600, by a tester |
+
+**Why it stays.** Each sends the same bytes as a server that ran the request and then died or cancelled it.
+Sending the head first, and the body only once that is confirmed, would save Hypercorn's. It was not built: a handler that needs no body runs at the head, and would run twice if its server then crashed.
+
+**Test.** With Node 18, `node_closes_strand_no_key` is expected to fail, by at most 30 payments.
