@@ -19,7 +19,8 @@ struct Wording {
 constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"malformed", 400, true, "The request is not valid HTTP/1.1, or its length is ambiguous."},
     {"bad_key", 400, false, "Send one idempotency key of 1 to 255 characters."},
-    {"head_too_large", 431, true, "The request line and fields are limited to 32 KiB and 200 fields."},
+    {"head_too_large", 431, true,
+     "The request line and fields are limited to 32 KiB and 200 fields, or less by the application."},
     {"unsupported", 501, true, "CONNECT, and transfer codings other than chunked, are not supported."},
     {"misdirected", 421, true,
      "That host is not served on this connection. With TLS, the server name must be the same as the Host."},

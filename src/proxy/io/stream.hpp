@@ -106,6 +106,8 @@ class Stream {
   [[nodiscard]] detour::Pipe* pipe() const { return transport_->pipe(); }
   [[nodiscard]] bool translates_to_http2() const { return transport_->translates_to_http2(); }
   [[nodiscard]] bool refused_request() const { return transport_->refused_request(); }
+  [[nodiscard]] bool exceeded_head_limit() const { return transport_->exceeded_head_limit(); }
+  void ask_to_confirm_again() { transport_->ask_to_confirm_again(); }
   void ask_to_confirm_head() { transport_->ask_to_confirm_head(); }
   [[nodiscard]] bool confirmed_head() const { return transport_->confirmed_head(); }
   [[nodiscard]] std::optional<bool> confirmed_request() const { return transport_->confirmed_request(); }

@@ -90,7 +90,6 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   if (service_.counts_on_ack)
     call_.on_delivered = [&policy](Instant arrived) { policy.on_delivered(arrived); };
   if (holds_turn_) call_.on_placed = [&policy](Placed placed) { policy.on_placed(placed); };
-  if (holds_turn_ && request_.is_long()) lease_.stream().ask_to_confirm_head();
   const bool wants_websocket = asks_for_websocket(request_.head());
   if (const auto trouble = co_await read_final_head()) co_return trouble;
   Parser& parser = call_.answer();
