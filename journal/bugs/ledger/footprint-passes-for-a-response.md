@@ -4,6 +4,6 @@
 
 **Cause.** Any attempt behind a footprint counted as answered. And a footprint's key pair stood for every account behind that certificate.
 
-**Fix.** The verdict follows that attempt's state, and the key pair counts only with equal account headers.
+**Fix.** The verdict follows that attempt's state, and a footprint does not count if the request still has its name.
 
 **Tests.** `test_footprint_verdicts.py`.

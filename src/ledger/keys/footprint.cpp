@@ -12,17 +12,35 @@ struct Trail {
   using Digest = std::array<std::uint8_t, 8>;
 
   Key claimed{};
-  Digest name{};        ///< The certificate's first.
-  Digest public_key{};  ///< With the account's headers.
+  Digest name{};  ///< The certificate's first.
+  Digest public_key{};
 };
 
 Trail::Digest digest_of(const Keyring& keyring, std::string_view key, std::string_view part) {
   return std::bit_cast<std::array<Trail::Digest, 2>>(keyring.key_of({.key = key, .account = part})).front();
 }
 
+Trail trail_of(const Keyring& keyring, const KeyedRequest& request, const Key& claimed = {}) {
+  const KeyHolder& holder = request.holders.front();
+  return {claimed, digest_of(keyring, request.key, holder.name),
+          digest_of(keyring, request.key, holder.public_key.empty() ? holder.name : holder.public_key)};
+}
+
+using IsMeant = std::function<bool(const Trail&)>;
+
+// Under a name that the request still has, it has sought its own account's key already.
+IsMeant meant_by(Whose whose, const Keyring& keyring, const KeyedRequest& request) {
+  if (whose == Whose::anyones) return [](const Trail&) { return true; };
+  std::set<Trail::Digest> names;
+  for (const KeyHolder& holder : request.holders) names.insert(digest_of(keyring, request.key, holder.name));
+  return
+      [names, own = trail_of(keyring, request), is_unique = looks_random(request.key)](const Trail& other) {
+        return !names.contains(other.name) && (is_unique || other.public_key == own.public_key);
+      };
+}
+
 /// The keys that those footprints lead to, but for the request's own.
-std::set<Key> keys_behind(const Attempts& footprints, const std::vector<Key>& own,
-                          const std::function<bool(const Trail&)>& is_meant) {
+std::set<Key> keys_behind(const Attempts& footprints, const std::vector<Key>& own, const IsMeant& is_meant) {
   std::set<Key> keys;
   for (const Attempt& footprint : footprints) {
     std::string_view binding = footprint.binding();
@@ -80,19 +98,12 @@ bool looks_random(std::string_view key) {
 Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
                         OnFootprints on_verdict) {
   const Keyring& keyring = claimant.keyring();
-  const KeyHolder& holder = request.holders.front();
-  std::string key_pair = holder.public_key.empty() ? holder.name : holder.public_key;
-  key_pair += request.account.substr(request.account.starts_with(holder.name) ? holder.name.size() : 0);
-  const Trail own{keys.front(), digest_of(keyring, request.key, holder.name),
-                  digest_of(keyring, request.key, key_pair)};
   std::string binding;
-  put(binding, own);
+  put(binding, trail_of(keyring, request, keys.front()));
   Attempt footprint = claimant.new_record(keyring.footprint_of(request));
   footprint.set_binding(binding);
 
-  const auto is_renamed = [own, is_unique = looks_random(request.key)](const Trail& other) {
-    return other.name != own.name && (is_unique || other.public_key == own.public_key);
-  };
+  const IsMeant is_renamed = meant_by(Whose::former_names, keyring, request);
   const auto on_finding = [&claimant, keys = std::move(keys), is_renamed,
                            on_verdict = std::move(on_verdict)](const Finding& finding) {
     if (!finding.is_stored || !finding.majority_heard) return on_verdict(Verdict::unavailable);
@@ -104,13 +115,13 @@ Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::ve
   return footprint;
 }
 
-void seek_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
+void seek_footprint(Claimant& claimant, Whose whose, const KeyedRequest& request, std::vector<Key> keys,
                     OnFootprints on_verdict) {
   const auto on_finding = [&claimant, keys = std::move(keys),
+                           is_meant = meant_by(whose, claimant.keyring(), request),
                            on_verdict = std::move(on_verdict)](const Finding& finding) {
     if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
-    refuse_if_held(claimant, keys_behind(finding.rivals, keys, [](const Trail&) { return true; }),
-                   on_verdict);
+    refuse_if_held(claimant, keys_behind(finding.rivals, keys, is_meant), on_verdict);
   };
   claimant.look_up(claimant.keyring().footprint_of(request), on_finding);
 }

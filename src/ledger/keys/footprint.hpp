@@ -16,11 +16,13 @@ bool looks_random(std::string_view key);
 /// Verdict::proceed unless the request may have run under a certificate whose names it lacks.
 using OnFootprints = std::function<void(Verdict)>;
 
+enum class Whose : std::uint8_t { anyones, former_names };
+
 /// Both call back once, from a later call. The request has claimed `keys`, that of its present scope first.
 /// The caller gives the footprint to that claim.
 Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
                         OnFootprints on_verdict);
-void seek_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
+void seek_footprint(Claimant& claimant, Whose whose, const KeyedRequest& request, std::vector<Key> keys,
                     OnFootprints on_verdict);
 
 }  // namespace seawall::ledger

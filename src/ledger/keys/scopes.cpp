@@ -179,7 +179,7 @@ class Search : public std::enable_shared_from_this<Search> {
       if (!sought_footprints_.insert(key).second) continue;
       KeyedRequest request = request_.get();
       request.key = key;
-      return seek_footprint(claimant_, request, claimed_keys(), hear_of_footprints());
+      return seek_footprint(claimant_, Whose::anyones, request, claimed_keys(), hear_of_footprints());
     }
     conclude();
   }
@@ -204,7 +204,10 @@ class Search : public std::enable_shared_from_this<Search> {
     const auto mismatches = [](const Try& one) {
       return one.decision && one.decision->verdict == Verdict::mismatch;
     };
-    std::ranges::any_of(tries_, mismatches) ? seek_footprints() : conclude();
+    if (std::ranges::none_of(tries_, mismatches)) return conclude();
+    if (request_.get().holders.empty() || std::exchange(has_sought_former_names_, true))
+      return seek_footprints();
+    seek_footprint(claimant_, Whose::former_names, request_.get(), claimed_keys(), hear_of_footprints());
   }
 
   OnFootprints hear_of_footprints() {
@@ -232,6 +235,7 @@ class Search : public std::enable_shared_from_this<Search> {
   Stage stage_ = Stage::claiming;
   bool reads_last_ = false;
   bool extends_chain_ = false;
+  bool has_sought_former_names_ = false;
   std::set<std::string_view> sought_footprints_;
 };
 
