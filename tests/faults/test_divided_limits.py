@@ -49,7 +49,7 @@ def test_links_that_one_gateway_holds_still_count_at_its_sibling(event):
             mesh.signal_all("a1", signal.SIGCONT)
     together(lambda action: action(), [happen, lambda: paced(10, 8, open_link)])
     working = sum(link.ask().status == 200 for link in links)
-    assert working <= (9 if event == "edit" else 8)
+    assert 8 <= working <= (9 if event == "edit" else 8)
 
 
 @pytest.mark.parametrize("limit", ["none", "max_rps", "max_in_flight"])

@@ -20,8 +20,8 @@ def test_a_batch_at_max_rps_is_not_banned():
         while now() < end:
             answers.append(batch.ask("/report?delay=0.02", key=f"report-{n}-{len(answers)}", timeout=2))
             time.sleep(0.01)
-    together(send_batch, range(12))
-    require(any(answer.status == 503 for answer in answers), tally(answers))
+    together(send_batch, range(30))
+    require(sum(answer.status == 503 for answer in answers) > 3000, tally(answers))
     assert MERCHANT not in mesh.ctl("rules list").text
     assert mesh.client(MERCHANT).ask(timeout=4).label == "200"
 

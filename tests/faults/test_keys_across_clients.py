@@ -1,5 +1,8 @@
 """Retries that reach another service, or come under another certificate, with no edit that shows it."""
+import pytest
+
 from rig.mesh import Mesh, Service
+from rig.open_bug import excused_if
 from rig.shell import require, sh, together, until
 from test_neighbouring_services import ACCOUNTS, HOSTS, SECOND, served
 from test_whose_key import holder_of, with_client_certificates
@@ -21,6 +24,15 @@ def test_a_second_accounts_equal_key_is_found_when_the_firsts_has_gone():
     require(until(lambda: mesh.ask(key="order", headers={"Account": "m2"}).status == 200, 10), "the payment failed")
     mesh.must("ledger resolve order not-run --service payments --account m1 --host pay.example")
     assert served(mesh, 1).ask(key="order", headers={"Account": "m2"}).label == "200 replay"
+
+
+@pytest.mark.open_bug("two merchants may derive the same key, so it does not show that they are one")
+def test_a_derived_uuid_is_known_under_a_wholly_renamed_certificate():
+    mesh, key = with_client_certificates().up(), "1dff658a-c5d0-53ad-8ba1-403baa8c14d8"
+    assert holder_of(mesh, "/", "DNS:old").ask(key=key).label == "200"
+    holder_of(mesh, "/", "DNS:new").ask(key=key)
+    with excused_if(mesh.runs(key) == 2):
+        assert mesh.runs(key) == 1
 
 
 def test_a_random_key_is_known_under_a_certificate_with_other_names():

@@ -1,17 +1,15 @@
 """Removing a ban ends it, whatever other lists say of that address."""
+from test_lifted_bans import earn_ban
+
 from rig.mesh import Mesh
-from rig.shell import require, together, until
+from rig.shell import require, until
 
 FLOODER = "100.64.9.9"
 
 
 def test_a_ban_that_is_removed_ends_although_its_address_was_allowed_first():
     mesh = Mesh(cap=20).up()
-
-    def flood(client):
-        until(lambda: client.ask(timeout=2).failure and "banning" in mesh.log("a1"), 60, 0)
-    together(flood, [mesh.client(FLOODER) for _ in range(40)])
-    require(until(lambda: f"drop {FLOODER}" in mesh.must("rules list --list abusers"), 10), "it was not banned")
+    earn_ban(mesh, FLOODER)
     require(until(lambda: mesh.ask().status == 200, 30, 1), "others are refused too")
     mesh.must(f"rules add allow {FLOODER}")
     mesh.must(f"rules remove --list abusers {FLOODER}")

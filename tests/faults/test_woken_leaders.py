@@ -26,3 +26,4 @@ def test_a_backup_from_a_woken_leader_has_every_acknowledged_rule():
     mesh = Mesh(controllers=3).up()
     stale = next(filter(None, (stale_backups_after_a_pause(mesh, f"11.0.0.{n}/32") for n in range(1, 11))), [])
     assert not stale
+    assert until(lambda: "11.0.0.10" in call(mesh, mesh.controllers[0], "/v1/rules/backup").text, 40)
