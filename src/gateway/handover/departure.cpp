@@ -17,6 +17,9 @@ constexpr Duration kLongestHold = 8s;
 constexpr Duration kFirstHoldForTransfers = 800ms;
 /// After this, their clients are moved to other gateways. Failing that, they are cut.
 constexpr Duration kLastHoldForTransfers = 4s;
+/// A last hold goes on for up to this long while a connection's queued requests keep getting their turns.
+constexpr Duration kLongestHoldWithProgress = 16s;
+constexpr Duration kLongestGapInProgress = 1500ms;
 /// One for the responses that have begun, and one for those that ask their clients to move.
 constexpr int kWaitsForMoves = 2;
 /// For a site that is reachable, and loses most packets.
@@ -82,6 +85,7 @@ void Departure::enter(Stage stage) {
   if (stage == Stage::waiting) order(Order::NOTE);
   if (stage == Stage::shutting) spdlog::info("taking no new connections");
   if (stage == Stage::holding) {
+    last_turn_after_ = {};
     legacy_.header.mutable_lacked()->Assign(supervisor_.lacks().begin(), supervisor_.lacks().end());
     order(Order::HOLD);
   }
@@ -174,8 +178,17 @@ void Departure::follow_wait(const handover::Unfinished& left, Instant now) {
   if (has_quick_disk(now)) enter(Stage::shutting);
 }
 
+bool Departure::has_moving_queue(Duration taken) {
+  if (const std::uint64_t turns = supervisor_.later_requests(); std::exchange(turns_, turns) != turns)
+    last_turn_after_ = taken;
+  return taken < std::min(last_turn_after_ + kLongestGapInProgress, kLongestHoldWithProgress);
+}
+
 // Something long may have begun since the wait. That gets one more wait, during which the gateway serves.
 void Departure::follow_hold(const handover::Unfinished& left, Duration taken) {
+  if (stage_ == Stage::holding && is_last_pass_ && has_moving_queue(taken) &&
+      (left.has_transfers() || !left.request().empty()))
+    return;
   if (!left.request().empty()) {
     if (taken < kLongestHold) return;
     if (is_last_pass_ || has_slow_requests_) return enter(Stage::refusing);

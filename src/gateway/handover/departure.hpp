@@ -46,6 +46,8 @@ class Departure {
   /// If not, the gateway serves as usual, and in the end gives up.
   bool has_quick_disk(Instant now);
   void follow_wait(const handover::Unfinished& left, Instant now);
+  /// Whether requests that were queued before this hold are still getting their turns.
+  bool has_moving_queue(Duration taken);
   void follow_hold(const handover::Unfinished& left, Duration taken);
   void fail(std::string why);
   [[nodiscard]] bool sites_have_heard() const;
@@ -59,6 +61,8 @@ class Departure {
   Instant entered_;
   std::uint32_t attempt_ = 0;
   int waits_for_moves_ = 0;
+  std::uint64_t turns_ = 0;
+  Duration last_turn_after_{};
   bool is_last_pass_ = false;
   bool has_slow_requests_ = false;                   // so that a second hold would be as vain as the first
   std::map<size_t, handover::Unfinished> by_shard_;  // until it has parked

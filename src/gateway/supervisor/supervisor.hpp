@@ -69,6 +69,8 @@ class Supervisor {
   admission::SupervisorEnd& admission() { return admission_; }
   ledger::Ledger& ledger() { return ledger_; }
   [[nodiscard]] const TicketKeys& ticket_keys() const { return ticket_keys_; }
+  /// How many have come up for a verdict, apart from the first of each connection.
+  [[nodiscard]] std::uint64_t later_requests() const { return counts_.later_requests; }
   /// Summed over the shards, as they last reported.
   [[nodiscard]] ShardReport::Levels levels() const;
 
