@@ -6,6 +6,6 @@
 
 **Fix.** A fatal TLS alert goes before the reset. The key is freed only once the server's host has the alert, or has reset the connection itself.
 
-**Cost.** The key is freed up to 0.25 s later. If the server reads nothing for a second, the outcome is lost.
+**Cost.** The key is freed up to 0.25 s later. If the server reads nothing for `application_timeout_s`, the outcome is lost.
 
 **Test.** `tests/faults/test_cut_uploads_over_tls.py`.

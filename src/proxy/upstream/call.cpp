@@ -144,8 +144,9 @@ std::optional<Head> Call::take_late_head() {
 }
 
 bool Call::upload() {
+  const bool goes_on = request_.is_long() || has_spoken_ || was_held_up_;
   const bool moved = send_more();
-  if (moved && on_placed && (request_.is_long() || has_spoken_)) on_placed(Placed::more);
+  if (moved && on_placed && goes_on) on_placed(Placed::more);
   report_placed();
   return moved;
 }
@@ -404,7 +405,7 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
 
 Task<bool> Call::break_off() {
   if (sent_whole_ || final_status_ >= 300 || application_.translates_to_http2()) co_return true;
-  co_return co_await application_.break_off(kStall);
+  co_return co_await application_.break_off(timeout());
 }
 
 Task<> Call::finish_upload() {
