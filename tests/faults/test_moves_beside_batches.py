@@ -9,6 +9,13 @@ from rig.shell import background, now, require, until
 from test_edited_services import SHOP, SHORT, change, shop
 
 
+def resolve_by_id(mesh):
+    [row] = csv.DictReader(mesh.must("ledger lost --csv").splitlines())
+    with open("lost.csv", "w") as file:
+        csv.writer(file).writerows(zip(*(row | {"outcome": "done"}).items()))
+    mesh.must("ledger resolve-all lost.csv")
+
+
 @pytest.mark.slow
 def test_batches_keep_their_keys_for_over_a_retention_after_their_host_moved():
     mesh, paths = Mesh(extra=SHORT).up(), {"running": "/pay?lines=400", "ended": "/pay?lines=120"}
@@ -43,10 +50,7 @@ def test_keys_that_are_resolved_after_their_host_moved_are_kept_for_a_whole_rete
     time.sleep(40)
     mesh.must("ledger resolve by-name done --service shop")
     time.sleep(20)
-    [row] = csv.DictReader(mesh.must("ledger lost --csv").splitlines())
-    with open("lost.csv", "w") as file:
-        csv.writer(file).writerows(zip(*(row | {"outcome": "done"}).items()))
-    mesh.must("ledger resolve-all lost.csv")
+    resolve_by_id(mesh)
     mesh.restart("a1")
     for key, seconds in zip(keys, (315, 345)):
         time.sleep(max(0, moved + seconds - now()))

@@ -4,7 +4,7 @@
 
 **Cause.** The key is hashed with the certificate's names, and the retry has other names or none.
 
-**Fix.** After its claim has won, a request with a certificate stores a footprint at a quorum, under a hash of its key, host and content. The footprint is renewed and freed with the claim.
+**Fix.** After its claim has won, a request with a certificate stores a footprint at a quorum, under a hash of its key and content. It counts for the same host alone. The footprint is renewed and freed with the claim.
 A service that cannot read a certificate's scope seeks the footprint. Another certificate is refused by it if it has the same public key, or if the key has the form of a random UUID.
 A footprint is a finished attempt and not a claim, so it never shows as a second lost outcome.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Resolving frees the claim but not its footprint, which names only the certificate's first name.
 
-**Fix.** A footprint names the key that its request claimed, and counts only while another request holds that key. `resolve` could not free it, since it lacks the request's content.
+**Fix.** A footprint names the key that its request claimed, and counts only while another request holds that key.
 
 **Test.** `further_name` in `test_footprints.py`.

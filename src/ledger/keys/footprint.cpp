@@ -9,20 +9,27 @@ namespace {
 
 /// In place of a binding.
 struct Trail {
-  using Digest = std::array<std::uint8_t, 8>;
+  using Digest = std::array<std::uint8_t, 5>;
 
   Key claimed{};
+  Digest host{};
   Digest name{};  ///< The certificate's first.
   Digest public_key{};
 };
 
 Trail::Digest digest_of(const Keyring& keyring, std::string_view key, std::string_view part) {
-  return std::bit_cast<std::array<Trail::Digest, 2>>(keyring.key_of({.key = key, .account = part})).front();
+  Trail::Digest digest;
+  std::copy_n(keyring.key_of({.key = key, .account = part}).begin(), digest.size(), digest.begin());
+  return digest;
+}
+
+Trail::Digest host_of(const Keyring& keyring, const KeyedRequest& request) {
+  return digest_of(keyring, request.key, config::host_in(request.host));
 }
 
 Trail trail_of(const Keyring& keyring, const KeyedRequest& request, const Key& claimed = {}) {
   const KeyHolder& holder = request.holders.front();
-  return {claimed, digest_of(keyring, request.key, holder.name),
+  return {claimed, host_of(keyring, request), digest_of(keyring, request.key, holder.name),
           digest_of(keyring, request.key, holder.public_key.empty() ? holder.name : holder.public_key)};
 }
 
@@ -30,12 +37,14 @@ using IsMeant = std::function<bool(const Trail&)>;
 
 // Under a name that the request still has, it has sought its own account's key already.
 IsMeant meant_by(Whose whose, const Keyring& keyring, const KeyedRequest& request) {
-  if (whose == Whose::anyones) return [](const Trail&) { return true; };
+  if (whose == Whose::anyones)
+    return [host = host_of(keyring, request)](const Trail& other) { return other.host == host; };
   std::set<Trail::Digest> names;
   for (const KeyHolder& holder : request.holders) names.insert(digest_of(keyring, request.key, holder.name));
   return
       [names, own = trail_of(keyring, request), is_unique = looks_random(request.key)](const Trail& other) {
-        return !names.contains(other.name) && (is_unique || other.public_key == own.public_key);
+        return other.host == own.host && !names.contains(other.name) &&
+               (is_unique || other.public_key == own.public_key);
       };
 }
 
@@ -51,7 +60,7 @@ std::set<Key> keys_behind(const Attempts& footprints, const std::vector<Key>& ow
   return keys;
 }
 
-// An operator may have freed them, and cannot name a footprint.
+// An operator may have freed them.
 void refuse_if_held(Claimant& claimant, std::set<Key> keys, OnFootprints on_verdict) {
   if (keys.empty()) return on_verdict(Verdict::proceed);
   const Key key = keys.extract(keys.begin()).value();
@@ -95,12 +104,16 @@ bool looks_random(std::string_view key) {
   return false;
 }
 
+bool leads_to(const Attempt& footprint, const Key& key) {
+  return footprint.holds_key() && footprint.binding().starts_with(as_text(key));
+}
+
 Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::vector<Key> keys,
                         OnFootprints on_verdict) {
   const Keyring& keyring = claimant.keyring();
   std::string binding;
   put(binding, trail_of(keyring, request, keys.front()));
-  Attempt footprint = claimant.new_record(keyring.footprint_of(request));
+  Attempt footprint = claimant.new_record(keyring.footprint_of(keyring.binding_of(request)));
   footprint.set_binding(binding);
 
   const IsMeant is_renamed = meant_by(Whose::former_names, keyring, request);
@@ -123,7 +136,7 @@ void seek_footprint(Claimant& claimant, Whose whose, const KeyedRequest& request
     if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
     refuse_if_held(claimant, keys_behind(finding.rivals, keys, is_meant), on_verdict);
   };
-  claimant.look_up(claimant.keyring().footprint_of(request), on_finding);
+  claimant.look_up(claimant.keyring().footprint_of(claimant.keyring().binding_of(request)), on_finding);
 }
 
 }  // namespace seawall::ledger

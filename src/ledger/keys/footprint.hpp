@@ -1,5 +1,5 @@
 // A key that is stored under a certificate's names cannot be found without them. So a request that wins such
-// a key also leaves a footprint before it is sent. That is named by its key, host and content alone, and
+// a key also leaves a footprint before it is sent. That is named by its key and content alone, and
 // leads to its claim.
 #pragma once
 
@@ -12,6 +12,8 @@ class Claimant;
 
 /// Whether it holds a UUID of a kind that two clients would not both choose.
 bool looks_random(std::string_view key);
+
+bool leads_to(const Attempt& footprint, const Key& key);
 
 /// Verdict::proceed unless the request may have run under a certificate whose names it lacks.
 using OnFootprints = std::function<void(Verdict)>;

@@ -81,9 +81,8 @@ Key Keyring::key_after_redirect(const Key& key) const {
   return hash({"redirect", as_text(key)});
 }
 
-Key Keyring::footprint_of(const KeyedRequest& request) const {
-  return hash({"footprint", request.key, config::host_in(request.host), request.method, request.target,
-               request.body});
+Key Keyring::footprint_of(std::string_view binding) const {
+  return hash({"footprint", binding.substr(0, kContentBytes)});
 }
 
 // The key is part of each hash, so equal bodies or credentials under different keys do not look alike.

@@ -27,7 +27,7 @@ class Keyring {
   /// Where the request that follows a redirect is stored, since the redirect holds the key itself.
   [[nodiscard]] Key key_after_redirect(const Key& key) const;
   /// See footprint.hpp.
-  [[nodiscard]] Key footprint_of(const KeyedRequest& request) const;
+  [[nodiscard]] Key footprint_of(std::string_view binding) const;
   /// Identifies the request's content, and apart from that its credential.
   [[nodiscard]] std::string binding_of(const KeyedRequest& request) const;
   static bool same_content(std::string_view binding, std::string_view other);

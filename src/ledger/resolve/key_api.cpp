@@ -49,7 +49,7 @@ std::optional<Response> objection(const Views& views, const Resolution& resoluti
 std::vector<KeyChange> changes_for(const Views& views, const Resolution& resolution) {
   std::vector<KeyChange> changes;
   for (const KeyView& view : views) {
-    if (!view.shows(resolution)) changes.push_back({view.attempts(), resolution});
+    if (!view.shows(resolution)) changes.push_back({view.attempts(), resolution, view.named_key()});
   }
   return changes;
 }

@@ -1,5 +1,7 @@
 #include "ledger/resolve/resolver.hpp"
 
+#include "ledger/keys/footprint.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -35,6 +37,14 @@ std::deque<Attempt> steps_of(const KeyChange& change) {
   return steps;
 }
 
+/// The keys of the redirects that lead from the first step to `key`.
+std::set<Key> steps_before(const Key& key, Key step, const Keyring& keyring) {
+  std::set<Key> steps;
+  for (; step != key && steps.size() < kMaxRedirects; step = keyring.key_after_redirect(step))
+    steps.insert(step);
+  return step == key ? steps : std::set<Key>();
+}
+
 class Resolver : public std::enable_shared_from_this<Resolver> {
  public:
   using OnDone = std::function<void(const Key&, std::optional<ChangeFailure>)>;
@@ -42,6 +52,27 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
   Resolver(GatewayEnd& gateway, KeyChange change, OnDone on_done)
       : gateway_(gateway), change_(std::move(change)), on_done_(std::move(on_done)) {}
 
+  /// A retry finds the key by way of its redirects or its footprint, so those start a new retention with it.
+  void begin() {
+    if (change_.resolution.state == State::released) return take_step();
+    std::set<Key> leads = steps_before(key_, change_.first_step.value_or(key_), gateway_.keyring());
+    const Key footprints = gateway_.keyring().footprint_of(leading_attempt(change_.attempts)->binding());
+    leads.insert(footprints);
+    gateway_.look_up_all(leads, [this, self = shared_from_this(), footprints](const Findings& findings) {
+      for (const auto& [key, finding] : findings) {
+        if (!finding.majority_heard) return on_done_(key_, ChangeFailure{503, kNoMajority});
+        if (key == footprints) {
+          std::ranges::copy_if(finding.rivals, std::front_inserter(steps_),
+                               [this](const Attempt& one) { return leads_to(one, key_); });
+        } else if (leading_attempt(finding.rivals) != nullptr) {
+          steps_.emplace_front(successor_of(finding.rivals)).state = State::done;
+        }
+      }
+      take_step();
+    });
+  }
+
+ private:
   void take_step() {
     Claimant& claimant = gateway_.claimant();
     if (steps_.empty()) return claimant.look_up(key_, std::bind_front(&Resolver::check, shared_from_this()));
@@ -54,7 +85,6 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
     claimant.flush_soon();
   }
 
- private:
   void check(const Finding& finding) const {
     if (KeyView(gateway_, {}, key_, finding).shows(change_.resolution) || is_taken_by_retry(finding))
       return on_done_(key_, std::nullopt);
@@ -91,7 +121,7 @@ void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
   };
   const auto begin = [&gateway, changes, gather](bool are_uses_kept) {
     for (const KeyChange& change : changes) {
-      are_uses_kept ? std::make_shared<Resolver>(gateway, change, gather)->take_step()
+      are_uses_kept ? std::make_shared<Resolver>(gateway, change, gather)->begin()
                     : gather(change.attempts.front().key, kNotStored);
     }
   };

@@ -8,6 +8,7 @@ namespace seawall::ledger {
 struct KeyChange {
   Attempts attempts;  ///< Of one key, which one of them holds.
   Resolution resolution;
+  std::optional<Key> first_step;  ///< Where its requests begin, which may be some redirects before it.
 };
 
 struct ChangeFailure {
