@@ -2,6 +2,7 @@
 
 Two causes recur. A request stopped counting against the cap while an application could still read it, or one source could take all of some resource that had no limit by source.
 
+- [An `allow` rule hid the removal of a ban](allow-rule-hides-a-bans-removal.md)
 - [An honest merchant was banned for 409s](ban-for-conflicts.md)
 - [Neither removing a ban nor listing a partner ended it](bans-that-could-not-be-lifted.md)
 - [The baseline was lost when all gateways restarted](baseline-is-lost-when-all-gateways-restart.md)
@@ -18,6 +19,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Other nodes' copies of the unread count lagged](copies-of-the-count-lag.md)
 - [A crash beside a server that is off shrank the cap](crash-beside-a-server-that-is-off.md)
 - [A crash of the heir, or restarts of its witnesses, ended an inheritance](crash-ends-an-inheritance.md)
+- [A gateway refused a whole service while its sibling could not hear](deaf-sibling-takes-a-limit-away.md)
 - [A gateway asks for clients before its shards know that the application is healthy](door-opens-before-the-shards-know.md)
 - [Downloads of xz and bzip2 files held up every payment](downloads-hold-up-payments.md)
 - [Eviction reset a small merchant's uploads and answers](eviction-resets-honest-transfers.md)
@@ -25,6 +27,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [An idle origin refused a merchant's documents](finished-uploads-count-as-slow.md)
 - [`max_rps` and passthrough `max_connections` did not hold for the whole origin](fixed-parts-of-service-limits.md)
 - [The cap broke when a gateway forgot a frozen server](forgotten-server-breaks-the-cap.md)
+- [A frozen server keeps every place of `max_in_flight` from its replacement](frozen-server-keeps-every-place.md)
 - [A full disk drew four warnings a second](full-disk-and-unconfirmed.md)
 - [A gateway past its peak answered nobody](gateway-collapses-past-its-peak.md)
 - [The cap broke when a frozen server with half-sent requests left DNS](half-sent-requests-leave-with-their-server.md)
@@ -34,6 +37,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Idle gRPC streams were refused on an idle mesh](idle-stream-counts-as-an-upload.md)
 - [Limits that are parts of the cap followed one gateway's own share](limits-follow-the-own-share.md)
 - [A request that waited alone was refused just before its permit came free](lone-waiter-refused-early.md)
+- [Long polls at three gateways took all of `max_in_flight`](long-polls-take-every-place.md)
 - [Permits stay held while any server is off (open)](margins-beside-a-server-that-is-off.md)
 - [`max_in_flight` did not hold](max-in-flight-exceeded.md)
 - [A merchant that never retried was banned when the mesh was full](merchant-banned-when-full.md)
@@ -49,6 +53,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [One address took every WebSocket](one-source-takes-all-websockets.md)
 - [One address's slow uploads had others refused](one-source-uploads-hold-the-cap.md)
 - [A partner was evicted first](partner-evicted-first.md)
+- [A partner was refused at `max_rps` while strangers were served at other gateways](partner-gets-only-an-even-part.md)
 - [Partners had no priority at a service's or a route's limit](partners-at-a-services-limit.md)
 - [A passthrough service could not use 95% of its cap](passthrough-leaves-cap-unused.md)
 - [A gateway that had been paused refused newcomers for 5 s](pause-shuts-the-door.md)
@@ -56,13 +61,16 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [A gateway that rebooted while a server was off never lent its share](rebooted-gateway-never-lends.md)
 - [After an outage, full cores leave the cap unused and make refusals late (open)](recovery-on-full-cores.md)
 - [A ban that the operator had removed still reset its address](removed-ban-lasts.md)
+- [A renamed service can have twice its `max_in_flight`](rename-doubles-max-in-flight.md)
 - [Renaming an origin while adding a gateway passed its cap](renamed-origin-passes-its-cap.md)
 - [Replacing a gateway doubled the cap](replaced-gateway-doubles-cap.md)
 - [Replays shut the door of an idle origin](replays-shut-the-door.md)
 - [A site that restarted during an overload reset partners for up to 10 s](restarted-site-forgets-partners.md)
+- [Three origins refused a burst that one or two would serve](second-host-refuses-a-short-burst.md)
 - [`max_rps` passed twice its value, and `max_in_flight` several times its value](service-limits-are-exceeded.md)
 - [A service's limits passed too much, refused too early, and ranked nobody](service-limits-too-high-and-too-low.md)
 - [A shared address was refused by a gateway with sockets to spare (lessened, still open)](shared-address-refused-near-the-limit.md)
+- [An edit or a short pause let an origin exceed `max_connections`](siblings-links-are-forgotten.md)
 - [A slow route can be refused below 1/(1+T) of the cap (open beside another service)](slow-route-refused-early.md)
 - [Streams waited for ports that would not come free](streams-wait-for-ports.md)
 - [Stuck handlers, or long-polls by POST, took every permit](stuck-handlers-keep-permits.md)

@@ -2,6 +2,7 @@
 
 A deadline took a slow client for a dead one, or news of an old connection was applied to a new one on the same ports.
 
+- [An answer that was sent in a site's last second never arrived whole](answer-dies-with-its-site.md)
 - [Answers were sent into a dead end](answers-sent-into-a-dead-end.md)
 - [A site that missed a gateway's start reset its healthy connections](cut-off-site-resets-the-living.md)
 - [Clients waited 30 s for their reset when a gateway died in a hand-over](dead-successor-leaves-clients-waiting.md)
@@ -20,6 +21,7 @@ A deadline took a slow client for a dead one, or news of an old connection was a
 - [A reused port waited for a retransmission](new-cookie-just-below-the-old.md)
 - [Nudges failed clients that read ICMP errors](nudges-read-as-errors.md)
 - [An old flow kept a dead gateway's client from its reset](old-flow-keeps-reset-from-new.md)
+- [A shard whose supervisor had died could exit before its last response arrived](orphaned-shard-exits-before-its-last-response.md)
 - [A pause of the client's own network reset its upload](own-pause-resets-upload.md)
 - [A paused reader with a small buffer was reset in a move](paused-reader-dies-in-a-move.md)
 - [Stalled connections were reset before routes could settle](reset-before-routes-settle.md)

@@ -11,6 +11,7 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [An archive passed in a stream of gRPC messages](archive-in-grpc-messages.md)
 - [An address in an archive could be read in ranges](archive-read-in-ranges.md)
 - [An address left in archives that lay within other forms](archives-within-other-forms.md)
+- [A harmless archive in base64 did not arrive if it needed no padding](bare-base64-is-searched-again.md)
 - [A small gRPC answer took 1.3 GB](base64-message-fills-memory.md)
 - [An address passed in base64 as XML, HTML and YAML write it](base64-with-entities.md)
 - [A neighbouring byte in CBOR, Avro, Thrift or MessagePack let an address out, or was overwritten](binary-lengths-read-as-digits.md)

@@ -10,8 +10,9 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Repeats of large answers aborted the gateways](big-replays-crash-voters.md)
 - [Blank keepers vouched for a snapshot](blank-keepers-vouch-for-a-snapshot.md)
 - [A retry ran again without the names of its first certificate](certificates-keys-cannot-be-found.md)
+- [A client that had paid was told to use a new key, after DNS moved its host](chain-across-two-defaults.md)
 - [A chain of redirects advised a new key after it had paid](chain-advises-a-new-key.md)
-- [A chain of redirects that crosses a change of account gets 422](chain-crosses-a-change-of-account.md)
+- [A chain of redirects that crossed a change of account could not be followed](chain-crosses-a-change-of-account.md)
 - [A chain of redirects that led back ran twice once its first answer had expired](chain-runs-twice-as-it-expires.md)
 - [A changed retry of a redirected request ran again](changed-retry-follows-a-redirect.md)
 - [Adding or removing `client_ca` forgot every key](client-ca-forgets-keys.md)
@@ -22,6 +23,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One damaged answer stopped a lone gateway](damaged-answer-stops-lone-gateway.md)
 - [One bad bit in a node's cached roster reached the whole mesh](damaged-roster-is-believed.md)
 - [A payment that ran before a declining status ran again](declining-statuses.md)
+- [A merchant's payment was refused for another merchant's equal key](derived-keys-pass-for-random.md)
 - [A retry ran again after DNS moved its host away from a default service](dns-move-misses-its-keys.md)
 - [A gateway without answers refused keys at each change of voters](doubt-at-each-change-of-voters.md)
 - [A draining gateway would not vote, even to make a majority](draining-gateway-gives-up-vote.md)
@@ -37,6 +39,8 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Damaged stores of 0.1.0 were imported as if they had no keys](failed-imports-forget-keys.md)
 - [The follower of a redirect that was not stored was told to use a new key](follower-of-an-unstored-redirect-gets-422.md)
 - [The retry of a paid request was told to use a new key](follower-told-to-use-a-new-key.md)
+- [A payment that never ran was told that it had been answered](footprint-passes-for-a-response.md)
+- [A certified payment with two key headers ran again at another default](footprint-under-another-key-header.md)
 - [A `force-change` that the manual called safe charged twice](force-change-hides-a-second-obstacle.md)
 - [`force-keys` gave up keys that gateways could still find](force-keys-gives-up-too-much.md)
 - [A `former_` line could go too soon after a move or an upgrade](former-line-goes-too-soon.md)
@@ -46,6 +50,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A full disk erased the names of lost keys](full-disk-erases-notes.md)
 - [A full ledger disk never recovered](full-disk-never-recovers.md)
 - [A retry ran again under other `key_headers`](key-headers-change-unseen.md)
+- [A renamed certificate's retry runs again across a change of `account_header`](key-pair-across-a-change-of-account.md)
 - [A `ledger.key` that was replaced during the upgrade ran every paid key again](key-replaced-in-the-upgrade.md)
 - [Putting a header first in `key_headers` forgot the keys](key-settings-forget-payments.md)
 - [The repeat of a request whose answer was over 1 MiB gets 409](large-answer-is-not-replayed.md)
@@ -59,6 +64,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [`ledger.key` stayed in a profile whose name got another role](ledger-key-stays-in-profile.md)
 - [A rate limiter's 429 to a repeat hid a lost outcome](limited-repeat-hides-a-lost-outcome.md)
 - [`ledger lost` left out keys while returning gateways copied](list-omits-keys-while-voters-copy.md)
+- [A certified payment ran again at a default service without `client_ca`](listed-hosts-footprints-are-not-sought.md)
 - [Clients that resolved a `Location` otherwise than libcurl got 422](location-is-resolved-otherwise.md)
 - [A lone gateway on a snapshot of its disk ran keys twice](lone-gateway-on-a-snapshot.md)
 - [Replacing the only gateway in one edit stops keyed requests](lone-gateway-replaced-in-one-edit.md)
@@ -66,15 +72,19 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A look-alike stood for the last success, and a charged key was freed](look-alike-stands-for-the-last-success.md)
 - [One of several voters never took back the answers that it had lost](lost-answers-stay-lost.md)
 - [`ledger lost` left out keys while returning gateways copied](lost-list-is-short-while-voters-copy.md)
+- [Resolving later keys keeps an edit's `former_` lines needed](marks-renew-each-other.md)
+- [A client that had paid under a certificate was told to use a new key](mismatch-hides-a-footprint.md)
 - [An export freed a payment whose end the asked gateway had missed](missed-loss-frees-running-payment.md)
 - [A moved gateway repeated lost requests at its new origin](moved-gateway-repeats-at-other-origin.md)
 - [A retry ran again after its host name changed both service and address](moved-name-misses-its-keys.md)
 - [A change of `account_header` stopped the keyed requests of a new name](new-accounts-stop-a-new-name.md)
 - [A wholly new set of nodes ran every key again](new-nodes-forget-keys.md)
 - [A key could be freed while its gateway might still send it](not-run-beside-a-frozen-gateway.md)
+- [After `not-run`, a retry under a renewed certificate was told that it had run](not-run-leaves-the-footprint.md)
 - [A voter that returned after a retention brought finished payments back as lost](old-claims-return.md)
 - [A copy of an old export, or a short one without an origin, freed charged keys](old-export-frees-charged-keys.md)
 - [Two accounts' requests of 0.1.0 were resolved as one](old-keys-taken-for-twins.md)
+- [An old roster passed the check of a replaced store](old-roster-passes-unnoticed.md)
 - [One source's long responses erase those of others](one-source-erases-stored-responses.md)
 - [One voter's stale error decided a key](one-voters-error-decides.md)
 - [Acknowledged payments ended as lost when a lone gateway's supervisor died](orphaned-shards-lose-outcomes.md)
@@ -91,6 +101,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Redirects that lead back to an earlier URL](redirects-that-lead-back.md)
 - [A refusal used up its key, and a new key got a conflict](refusal-outruns-its-release.md)
 - [`init` missed a rename when another service took the name](rename-passes-init.md)
+- [A client that paid behind a redirect under a new name is told to use a new key](renamed-follower-gets-a-mismatch.md)
 - [Renaming a retired origin gave it its vote back](renamed-origin-regains-its-vote.md)
 - [A repeat made an answered key look lost](repeat-loses-an-answered-key.md)
 - [`repeat_lost` sent one application's lost payments to another](repeat-lost-crosses-services.md)
@@ -98,6 +109,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [An application's "in progress" became a payment's answer](repeat-lost-stores-in-progress.md)
 - [A payment ran twice after a cut-off gateway was started again on another host](replaced-host-sends-a-freed-request.md)
 - [A payment ran twice after its gateway was started on another host](replaced-host-still-sends.md)
+- [Paid keys run again when a recovered store has an old roster](replaced-store-seats-stale-voters.md)
 - [An answer with 200 fields could not be replayed](replay-of-200-fields.md)
 - [A replay with trailers was framed twice](replay-with-trailers-framed-twice.md)
 - [Replays escaped the worker's limit on memory](replays-escape-memory-limit.md)
@@ -112,6 +124,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [With one controller down, restarting a second ended the store](restart-removes-own-vote.md)
 - [A gateway brought back the roster of a lost store](roster-without-term.md)
 - [A key expired while its request was still running](running-key-expires.md)
+- [A key that was running at one service was refused at another](running-key-stops-another-service.md)
 - [A running payment was called lost](running-payment-called-lost.md)
 - [A moved host's keys were dropped while they were running or recent](scope-expires-before-its-keys.md)
 - [A gateway that was cut off chose its scopes from an old record](scopes-from-a-stale-record.md)
@@ -128,13 +141,16 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [An old list freed a later attempt](stale-lost-list-frees-later-attempt.md)
 - [A clean stop threw away answers that no voter had](stop-throws-answers-away.md)
 - [An application's death in mid-upload freed the key](streamed-batch-runs-twice.md)
+- [A payment ran again at another default once its service gave up certificates](successor-hides-footprints.md)
 - [An answer from `resolve` was replayed to another long request](supplied-answer-goes-to-another-body.md)
 - [A payment with a trailer got 422 when retried over the other HTTP version](trailer-case-mismatch.md)
 - [A new mesh refused all keys because a gateway's disk had served a trial](trial-disk-stops-a-new-mesh.md)
 - [A range whose two voters stopped together waited for both](two-voters-stop-together.md)
+- [A payment ran twice while a second default service was being added](unrecorded-default-takes-keys.md)
 - [Keys that were claimed and never sent stay lost after a power cut](unsent-keys-after-a-power-cut.md)
 - [A second restart forgot the unsent keys](unsent-keys-lost-by-second-restart.md)
 - [The upgrade from 0.3.0 lost the stored responses of clients that send `grpc-trace-bin`](upgrade-changes-the-digest-of-tracing-headers.md)
+- [An upgrade stops keyed requests for a refounding that is long past](upgrade-doubts-an-old-refounding.md)
 - [An account header that the gateway removes was accepted](upgrade-drops-account-header.md)
 - [Two services' equal keys clashed for a retention after an upgrade](upgrade-makes-services-clash.md)
 - [A gateway with another mesh's disk stopped the ledger](used-disk-stops-the-ledger.md)

@@ -21,3 +21,5 @@ So a mesh whose every state folder is copied while it is down needs `force-chang
 A file system without birth times is the same case, as is a keeper that was down all along while those that knew more are blank.
 
 **Tests.** tests/faults/test_blank_keepers.py.
+
+**Left.** Files of 0.4.0 and earlier are not taken for copies. At first they were, and the released disks, which the tests unpack, then no longer opened.

@@ -10,9 +10,14 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [No critical alert when every site is dead, disks are full, or a gateway has no sockets](alerts-miss-outages.md)
 - [The API closed without an answer on bad input](api-closes-without-a-word.md)
 - [A JSON body within the limit froze a daemon](big-json-freezes-daemon.md)
+- [Status is calm while a passthrough server hangs up on everyone](calm-while-a-passthrough-server-hangs-up.md)
+- [Status is calm while a passthrough server answers nobody](calm-while-a-passthrough-server-is-silent.md)
 - [Status says calm while the backhaul drops long packets](calm-while-long-packets-are-dropped.md)
 - [Status said calm while nobody could connect](calm-while-nobody-can-connect.md)
+- [Status was calm while payments hung beside a busier service](calm-while-one-service-hangs.md)
+- [Status is calm while every payment gets 421](calm-while-payments-are-misdirected.md)
 - [Status says calm while the provider drops every reply](calm-while-replies-are-dropped.md)
+- [Status was calm after `client_ca` had expired](calm-with-an-expired-client-ca.md)
 - [Status said calm while only peers had a route](calm-with-only-peers.md)
 - [`check` misjudges some access logs](check-misjudges-logs.md)
 - [`check` fails every file on a machine without D-Bus](check-needs-dbus.md)
@@ -39,15 +44,18 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [A monitor's probes count as failed TLS handshakes](probes-count-as-failed-handshakes.md)
 - [A purge deletes files that are only mounted in its folders](purge-enters-mounts.md)
 - [A purge leaves the keys, and leaves the unit enabled](purge-leaves-keys.md)
+- [Clients that do not trust the certificate are reported as a bot attack](rejected-certificate-looks-like-bots.md)
 - [A gateway that was removed before it was stopped refused requests and stranded keys](removed-gateway-is-cut-off.md)
 - [A restart reset every WebSocket and passthrough link beyond the 14,952nd](restart-drops-sockets-past-a-budget.md)
 - [`seawall restart` ended a healthy node whose successor could not start](restart-onto-what-cannot-start.md)
+- [A restart refused the queued streams of a busy HTTP/2 connection](restart-refuses-queued-streams.md)
 - [A restart skipped its check of the profile while the gateway lacked anything](restart-skips-the-profile-check.md)
 - [A restart took out a node that served well on a slow or hung disk](restart-waits-for-a-slow-disk.md)
 - [A restart that renamed a service reset its connections](restart-with-a-rename-resets.md)
 - [After a rebuild with new profiles, restored rules on accounts match nobody](restored-accounts-pass-with-new-profiles.md)
 - [`systemctl kill -s USR2` or `-s HUP` ended a daemon's children](signals-to-the-whole-unit.md)
 - [A gateway stopped serving when nothing read its log](stalled-log-stops-a-gateway.md)
+- [Status asked for half of the gateways when a forced store needed all](status-asks-for-half-of-the-gateways.md)
 - [`status` believed a controller that was cut off](status-believes-cut-off-controller.md)
 - [systemd killed a long drain](systemd-kills-long-drain.md)
 - [`trace` showed another account's payment as an attempt at this one](trace-joins-two-accounts.md)

@@ -7,6 +7,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A stalled access log hung every client of a gateway](access-log-stops-a-gateway.md)
 - [Streams were read out of order under count_on_ack](acknowledged-streams-reordered.md)
 - [Behind aiohttp, a request hung after another's body was left unread](aiohttp-hangs-after-unread-body.md)
+- [A cut upload loses its key if its TLS server is slow to read](alert-waits-behind-unread-body.md)
 - [An HTTP/2 application's PINGs and confirmations went unheard](applications-pings-and-early-hints.md)
 - [A batch of HTTP/2 requests is taken for a flood of empty frames](batch-is-taken-for-a-flood-of-frames.md)
 - [A large keyed gRPC call ran twice if its client broke off behind a message](broken-off-call-ran-twice.md)
@@ -17,6 +18,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [Checks kept a name that the application no longer accepted](checks-keep-a-refused-name.md)
 - [Some fields that name a client's address could be forged](client-address-in-other-fields.md)
 - [The application's complaint about a cut upload was stored](cut-upload-error-stored.md)
+- [A broken-off batch was paid twice at a Python server with TLS](cut-upload-looks-whole-over-tls.md)
 - [A cut upload's retry was acknowledged, and never arrived](cut-upload-replayed-as-accepted.md)
 - [A payment loses its response if its client's network dies](dead-client-loses-its-stored-answer.md)
 - [A client whose deadlines pass in a restart's hold is taken for a flooder](deadlines-in-a-hold-look-like-a-flood.md)
@@ -37,6 +39,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [One event stream held a drain, and a slow upload lost its answer](event-stream-holds-drain.md)
 - [Excess streams waited 10 s](excess-streams-wait.md)
 - [The gateway's `Expect` broke applications that had worked](expect-breaks-applications.md)
+- [Payments became lost outcomes long after a standby had taken over](failover-strands-payments.md)
 - [A stopped worker hung its clients, and `status` was content](frozen-worker.md)
 - [A gateway stood still while its host changed links or namespaces](gateway-waits-for-the-network-lock.md)
 - [Every gRPC error was taken for a success](grpc-errors-taken-for-success.md)
@@ -54,9 +57,12 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [WebSockets and links whose clients were behind, or out of hearing, were reset](lagging-links-taken-for-idle.md)
 - [Refusals took 9 s when servers lost power](late-refusal-when-servers-are-off.md)
 - [Idle connections piled up at an HTTP/2 application until it took no more](lingering-connections-piled-up.md)
+- [A head that was too long for Jetty got 503](long-head-at-jetty-invites-retries.md)
 - [Any local user could fill a daemon's memory](loopback-bodies-fill-memory.md)
+- [An upload that was read whole and declined ran twice](lost-ping-frees-an-uploads-key.md)
 - [A payment lost its response after 100 interim responses](many-interim-responses.md)
 - [With over 50 services, bots aborted a gateway](many-services-crash-gateways.md)
+- [A payment is refused behind a short body that moves](moving-short-body-counts-as-still.md)
 - [A long JSON batch that ended in a newline was paid twice](newline-is-all-that-is-held-back.md)
 - [Open connections followed their name to another service](open-connection-goes-to-other-service.md)
 - [Open connections kept a renamed service's old name](open-connection-keeps-old-name.md)
@@ -73,14 +79,17 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A rejected gRPC upload was taken for a flood](rejected-upload-taken-for-a-flood.md)
 - [One client's rejected uploads made others' payments lost outcomes at Jetty](rejected-uploads-strand-payments-at-jetty.md)
 - [A reload with many TLS servers reset every connection](reload-freezes-gateway.md)
+- [A reload of nginx got uploads refused over HTTP/2](reload-refuses-uploads.md)
 - [A reload sent payments to a server that was known to be sick](reload-revives-sick-application.md)
 - [A reload of nginx stranded payments](reload-strands-payments.md)
+- [Renaming a passthrough service resets its connections](rename-resets-passthrough-links.md)
 - [A request runs behind a refusal that its client never read](request-behind-an-unread-refusal.md)
 - [A passthrough reset overtook acknowledged bytes](reset-overtakes-acknowledged-bytes.md)
 - [A restart among slow payments refused clients for 11 minutes, and then cut payments](restart-among-slow-payments.md)
 - [A restart cut overlapping exports, although another gateway had room](restart-cut-overlapping-exports.md)
 - [A restart or a drain cut keyed requests whose responses looked endless](restart-cuts-keyed-streams.md)
 - [Two habits of servers that cost answers](servers-habits.md)
+- [Some HTTP/2 servers strand payments when they stop](servers-that-stop-without-a-word.md)
 - [A sick server got payments, and its errors were stored](sick-server-gets-payments.md)
 - [A host that woke after the retention ran acknowledged payments again](sleeping-host-runs-old-detours.md)
 - [One slow client kept a stopping gateway shut for 11 minutes](slow-client-holds-last-stage.md)
@@ -95,13 +104,14 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [One client got another's answer after a HEAD or a 204](stray-body-answers-next-client.md)
 - [A stream overtook an upload](stream-overtakes-upload.md)
 - [A session ticket held up a newcomer's refusal for 12 s](ticket-holds-up-the-first-answer.md)
+- [One address shuts out new clients with DATA frames of one byte](tiny-data-frames-are-free.md)
 - [A gRPC upload ran again after its token expired half way](token-expires-amid-an-upload.md)
 - [Trailers behind a stated length were dropped over HTTP/2](trailers-behind-a-length.md)
 - [A reload took out a server that has a process for each connection](trial-pins-a-servers-processes.md)
 - [Behind a proxy, an unread body spoiled another route's payment](unread-body-behind-a-proxy-spoils-other-routes.md)
 - [An answer that left a 200 KB body unread was not stored](unread-body-loses-its-answer.md)
 - [A body that a handler left unread spoiled another client's payment](unread-body-spoils-the-next-request.md)
-- [An upgrade from 0.4.0 waits for other origins' names (open)](upgrade-waits-for-other-origins-names.md)
+- [An upgrade from 0.4.0 waited for other origins' names](upgrade-waits-for-other-origins-names.md)
 - [Uploads that got 204 used up the gateway's ports](uploads-use-up-ports.md)
 - [Passthrough dropped urgent bytes](urgent-byte-is-dropped.md)
 - [Servers that close without saying so stranded payments](uwsgi-strands-payments.md)

@@ -61,9 +61,11 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [Retiring one of two gateways while a site was down ended acknowledgements](retired-gateway-blocks-acknowledgements.md)
 - [Rows of a spreadsheet were skipped as comments](rows-taken-for-comments.md)
 - [A rule kept the value of a header in `credential_headers`](rule-keeps-a-listed-credential.md)
+- [A short partition doubled a daily limit](short-partition-renews-a-limit.md)
 - [A site gave up for good when its filter refused a version](site-gives-up-after-refused-version.md)
 - [A version fell when the store was lost a third time in minutes](skips-run-ahead-of-the-clock.md)
 - [A gateway served by old request rules, or by none](stale-request-rules.md)
+- [A site that had been cut off vouched for a forced store](stale-site-vouches-for-a-forced-store.md)
 - [A stranger could use up the limit of a merchant's certificate](stranger-spends-a-certificates-limit.md)
 - [A log that waited for the gateways' word grew without bound](unchecked-log-grows.md)
 - [`undo` overwrote later changes](undo-overwrites-later-change.md)
@@ -71,4 +73,5 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [Just after an upgrade, a lost store passed for the real one](version-without-term.md)
 - [`rules wait` confirmed a write that a restore had discarded](wait-confirms-a-discarded-write.md)
 - [`rules list --within` found nothing in a mapped prefix](within-a-mapped-prefix.md)
+- [A leader that woke from a pause gave a stale backup](woken-leader-gives-a-stale-backup.md)
 - [A write that a restore had removed was reported as acknowledged](write-retried-across-a-restore.md)

@@ -3,6 +3,7 @@
 An empty, old or foreign disk was taken for the current one, or a hung etcd was taken for a healthy one.
 
 - [A gateway with an empty disk cleared an empty store](blank-gateway-clears-empty-store.md)
+- [Two empty controllers made a stale third the store](blank-majority-revives-a-stale-store.md)
 - [A command to a new, empty store was confirmed and then lost](command-lost-with-an-empty-store.md)
 - [Five distant controllers resume a large store slowly (open)](five-distant-controllers-resume-slowly.md)
 - [Old disks overwrote a forced store](forced-store-overwritten.md)
@@ -16,6 +17,7 @@ An empty, old or foreign disk was taken for the current one, or a hung etcd was 
 - [Nothing cleared etcd's quota alarm](quota-alarm-never-clears.md)
 - [Renaming a lone controller destroyed its store](renamed-controller-destroys-store.md)
 - [Retiring one of two controllers ended the store](retiring-one-of-two-controllers.md)
+- [Payments were refused for 20 s after full disks were freed](silence-outlasts-a-full-disk.md)
 - [A site that hears only a replaced store takes its plan](site-obeys-a-replaced-store.md)
 - [A controller that had run alone emptied the store](stray-founding-empties-the-store.md)
 - [An acknowledged write that no gateway witnessed could be lost](unwitnessed-write-is-lost.md)

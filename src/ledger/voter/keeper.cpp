@@ -18,8 +18,9 @@ constexpr int kMaxOtherLogs = 8;
 constexpr Duration kLongestSave = 1min;
 
 /// Each save makes a new file, so one that is younger than its content is a copy. A snapshot of a whole file
-/// system leaves no such trace.
+/// system leaves no such trace. Up to 0.4.0 the content has no date, and may have been moved for the upgrade.
 bool is_copy(const Path& file, const Reaches& content) {
+  if (content.unix_s() == 0) return false;
   struct statx times{};
   if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME, &times) != 0 ||
       (times.stx_mask & STATX_BTIME) == 0)
@@ -28,8 +29,7 @@ bool is_copy(const Path& file, const Reaches& content) {
   const auto born = span(times.stx_btime);
   // Some file systems round the time of a write down to seconds.
   const Duration rounding = times.stx_mtime.tv_nsec == 0 ? 2s : 0s;
-  return born > span(times.stx_mtime) + rounding ||
-         (content.unix_s() != 0 && born > content.unix_s() * 1s + kLongestSave);
+  return born > span(times.stx_mtime) + rounding || born > content.unix_s() * 1s + kLongestSave;
 }
 
 }  // namespace
