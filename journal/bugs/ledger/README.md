@@ -120,6 +120,8 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [`resolve` changed bytes that are not UTF-8](resolve-mangles-bytes.md)
 - [`resolve` replaced a stored success at a voter that had yet to copy it](resolve-replaces-an-uncopied-success.md)
 - [`resolve done` exited 0 and changed nothing](resolve-says-yes-and-does-nothing.md)
+- [A certified payment runs again at another default soon after it was resolved](resolved-key-outlives-its-footprint.md)
+- [A payment behind a redirect runs again soon after it was resolved](resolved-step-outlives-its-redirects.md)
 - [A client that had paid behind a redirect, and started again, was told to use a new key](restart-behind-a-redirect-gets-422.md)
 - [With one controller down, restarting a second ended the store](restart-removes-own-vote.md)
 - [A gateway brought back the roster of a lost store](roster-without-term.md)
