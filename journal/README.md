@@ -36,7 +36,7 @@ The journal records why Seawall is built as it is: each problem, the options wit
 - [The check of 0.4.0 before its release](measurements/release-check.md)
 - [A light soak on the present ledger](measurements/soak-on-the-present-ledger.md)
 - [Where the first release stood](measurements/starting-figures.md)
-- [What the fixes since 0.4.0 cost](measurements/cost-of-the-fixes.md)
+- [What the fixes since 0.4.0 cost](measurements/cost-since-0.4.0.md)
 - [Ten million random ids through the hiding](measurements/random-ids.md)
 
 ## Bugs
