@@ -61,6 +61,5 @@
 | `scenarios/http2.toml` | One HTTP/1.1 request waited 2.02 s during a gateway's hand-over, where promise 3 allows 2 |
 | `bench-gateway --only origin --gateways 10 --gateway-cores 21` | No request was answered in six runs. The benchmark may not wait long enough for 30 voters |
 | A machine's drain 3 s after a site's, with the whole mesh on one busy core | It was accepted, and left the site 160% full, although the forecast now counts that load |
-| `shards_die_one_by_one_beside_a_frozen_server`, on busy cores | Permits were still held 20 s after the thaw. It did not come again in 48 runs. The test now prints both hosts' sockets when it fails |
 | A recorded load with faults, on a machine with a load of 300 | `key_held`, `out_of_turn` and resets around a hand-over of 24 s |
 | 12,482 real files through the hiding | Two harmless programs got 502 |

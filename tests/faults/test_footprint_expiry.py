@@ -10,7 +10,7 @@ from rig.mesh import Mesh, Service
 from rig.shell import now, require
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 @pytest.mark.parametrize("certified", [False, True], ids=["open", "certified"])
 def test_a_resolved_payment_is_known_at_another_default_for_as_long_as_at_its_own(certified):
     secure, authority = {"port": 443, "tls": "tls"}, certificate("merchants", authority=True)

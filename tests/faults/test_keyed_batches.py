@@ -17,7 +17,7 @@ def lost_keys(mesh):
     return [lost["key"] for lost in mesh.json("ledger lost")["lost"]]
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_a_batch_that_outlasts_the_retention_keeps_its_key():
     mesh = Mesh(extra="[ledger]\nretention_s = 300\n").up()
 

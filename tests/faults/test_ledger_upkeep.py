@@ -127,7 +127,7 @@ def test_a_reload_that_fails_on_the_file_system_blocks_no_later_one():
     mesh.reload("s1")
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_a_voter_that_returns_late_brings_no_old_claims_back():
     mesh = Mesh(three_origins(), extra="[ledger]\nretention_s = 300\n[gateway]\ndrain_s = 1\n").up()
     clients = {f"pay-{gateway}-{n}": mesh.client_of(gateway) for gateway in ("a1", "b1") for n in range(5)}
@@ -144,7 +144,7 @@ def test_a_voter_that_returns_late_brings_no_old_claims_back():
     assert not [key for key in clients if mesh.ctl(f"ledger show {key}").text.startswith(("lost", "running"))]
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_a_payment_that_followed_a_redirect_is_kept_for_a_whole_retention():
     mesh = Mesh(extra="[ledger]\nretention_s = 300\n").up()
     require(all(mesh.ask("/old?status=307", key).status == 307 for key in ("pay", "cut", "alone")), "no redirects came")

@@ -10,7 +10,7 @@ from rig.open_bug import excused_if
 from rig.shell import background, paced, require, sh, together, until
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_an_alert_fires_when_every_site_is_dead():
     mesh = Mesh().up()
     prometheus = Prometheus(mesh)
@@ -19,7 +19,7 @@ def test_an_alert_fires_when_every_site_is_dead():
     assert until(lambda: "SeawallSitesDark" in prometheus.firing(), 160, 2)
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_an_alert_fires_when_full_disks_refuse_every_key():
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]})
     sh("for name in a1 b1 c1; do mount -t tmpfs -o size=256m tmpfs state-$name; done")
@@ -106,7 +106,7 @@ def test_status_says_that_a_gateway_is_open_while_it_refuses_only_a_greedy_addre
     assert until(lambda: "no room" not in mesh.must("status") and mesh.ask().status == 200, 20)
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_alerts_outlive_the_first_controller():
     mesh = Mesh(controllers=3).up()
     prometheus = Prometheus(mesh)

@@ -16,7 +16,7 @@ def resolve_by_id(mesh):
     mesh.must("ledger resolve-all lost.csv")
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_batches_keep_their_keys_for_over_a_retention_after_their_host_moved():
     mesh, paths = Mesh(extra=SHORT).up(), {"running": "/pay?lines=400", "ended": "/pay?lines=120"}
 
@@ -40,7 +40,7 @@ def test_batches_keep_their_keys_for_over_a_retention_after_their_host_moved():
     assert [(pay(key), mesh.runs(key)) for key in paths] == [("409 key_running", 1), ("200 replay", 1)]
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_keys_that_are_resolved_after_their_host_moved_are_kept_for_a_whole_retention():
     mesh, keys = Mesh(extra=SHORT).up(), ["by-name", "by-id"]
     mesh.lose(keys, headers=SHOP)

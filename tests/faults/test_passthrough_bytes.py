@@ -169,7 +169,7 @@ def test_half_closed_links_that_were_reset_in_a_gateways_pause_give_their_places
     assert until(open_link, 40, 1)
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_links_that_were_reset_while_their_gateway_was_long_cut_off_give_their_places_back():
     mesh, links, open_link = fill_service(half_closes=False)
     drop("a1", "meta l4proto udp iifname back", "input")

@@ -200,7 +200,7 @@ def test_a_changed_retry_does_not_run_where_a_chain_leads_back_to_its_start():
     assert mesh.runs("pay") == 2
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_a_changed_retry_does_not_run_once_the_start_of_its_chain_has_expired():
     mesh, fillers = Mesh(extra="[ledger]\nanswer_retention_s = 300\n").up(), itertools.count()
     mesh.handle_with(lambda request: by_way_of_a_session(request) if request.key else pay(request))

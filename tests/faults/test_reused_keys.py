@@ -8,7 +8,7 @@ from rig.mesh import Mesh
 from rig.shell import now, require
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_a_voter_that_missed_an_expiry_hides_no_later_payment():
     mesh = Mesh({"a": ["a1", "a2"], "b": ["b1", "b2"], "c": ["c1"]}, extra="[ledger]\nretention_s = 300\n").up()
     bodies = {f"paid-{n}": b"amount=500" if n % 2 else b"amount=900" for n in range(20)}

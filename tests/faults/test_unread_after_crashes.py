@@ -1,18 +1,33 @@
 """What a gateway's next run knows of unread requests, if the last packets before the crash were lost."""
+import contextlib
 import os
 import signal
+import socket
 import time
 
+import pytest
 from servers import Server
 from test_cap import CAP, excess_demand, fullest_second
 
 from rig.client import Pool
 from rig.mesh import Mesh, Service
 from rig.network import drop, stop_dropping
-from rig.shell import background, paced, sh, until
+from rig.shell import background, inside, paced, require, sh, until
 
 
-def test_permits_come_back_though_dead_shards_closes_were_lost():
+def connect_from(port, server):
+    """As the gateway's own connections do, when Linux gives them a port that it also used for another server."""
+    with inside("a1"):
+        connection = socket.socket()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    with contextlib.suppress(OSError):  # one of those has it already
+        connection.bind(("", port))
+        connection.connect(server)
+    return connection
+
+
+@pytest.mark.parametrize("ports", ["free", "shared"])
+def test_permits_come_back_though_dead_shards_closes_were_lost(ports):
     mesh = Mesh(cap=CAP, own_applications=True, services=[Service(servers=(8080, 8081))], extra="[gateway]\nworkers = 4\n")
     server, _ = Server("threads"), Server("threads", 8081)
     mesh.up()
@@ -26,13 +41,16 @@ def test_permits_come_back_though_dead_shards_closes_were_lost():
             time.sleep(0.6)
         mesh.processes["a1"].kill()
         mesh.processes["a1"].wait()
+        orphans = [line.split()[2:] for line in sh("ss -Htn state fin-wait-1 dport = 8080", "a1").splitlines()]
+        require(orphans, "the shards left no connection")
+        others = [connect_from(int(own.split(":")[1]), (far.split(":")[0], 8081)) for own, far in orphans if ports == "shared"]
         stop_dropping("app-a")
         time.sleep(5)
         server.thaw()
         time.sleep(0.5)
         mesh.start("a1")
     assert fullest_second() <= CAP
-    assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20)
+    assert until(lambda: mesh.local("a1")["cap"]["unread"] == 0, 20), (len(others), sh("ss -tano", "a1"))
 
 
 def test_the_cap_holds_after_a_reboot_though_the_last_count_reached_no_other_node():

@@ -231,7 +231,7 @@ def test_a_stored_key_proves_the_ledger_key_in_an_upgrade_without_answers(proof)
     assert {answer.status for answer in mesh.pay(PAID[:8])} == {409}
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_an_upgrade_without_answers_takes_keys_once_the_old_ones_have_expired():
     mesh = upgraded_without_answers("5e" * 32)
     mesh.extra = "[ledger]\nretention_s = 300\n"

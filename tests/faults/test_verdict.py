@@ -3,13 +3,12 @@ import os
 import time
 from pathlib import Path
 
-from rig.application import Request
 from rig.certificates import certificate
 from rig.client import Client, tls_context
 from rig.mesh import Mesh, Service
 from rig.monitors import Dashboard
 from rig.network import link
-from rig.shell import background, paced, require, sh, together, until
+from rig.shell import background, paced, require, sh, spawn, together, until
 
 
 def first_line(mesh):
@@ -114,13 +113,14 @@ def test_a_service_whose_application_has_no_address_has_a_metric_to_alert_on():
 
 
 def test_status_follows_a_gateway_with_many_servers_that_close_their_connections():
-    def answer_and_close(request):
-        request.read_body()
-        request.answer(200, b"ok", {"Connection": "close"})
+    """They are nginx, since their 576 health checks a second are too many for the rig's own server."""
     servers = tuple(range(8000, 8036))
-    mesh = Mesh(services=[Service(f"service-{n}", 1000 + n, servers) for n in range(16)], extra="[gateway]\nworkers = 1\n")
-    Request.skips_bodies = False
-    mesh.handle_with(answer_and_close)
+    mesh = Mesh(services=[Service(f"service-{n}", 1000 + n, servers) for n in range(16)], own_applications=True,
+                extra="[gateway]\nworkers = 1\n")
+    listens = "".join(f"listen {port};" for port in servers)
+    Path("nginx.conf").write_text("daemon off; master_process off; pid pid; events { worker_connections 4096; } http { access_log off;"
+                                  f"client_body_temp_path bodies; keepalive_timeout 0; server {{ {listens} return 200 ok; }} }}")
+    nginx = spawn("nginx", "nginx -p . -e stderr -c nginx.conf", "app-a")
     mesh.up()
 
     def has_tried_all():
@@ -128,8 +128,7 @@ def test_status_follows_a_gateway_with_many_servers_that_close_their_connections
         return sum(name.startswith("proxy_application_reusable") for name in mesh.metrics("a1")) == 16 * len(servers)
     require(until(has_tried_all, 120), "some servers were not tried")
     assert "556 more" in mesh.ctl("status --wait 30").text
-    for application in mesh.applications.values():
-        background(application.stop)
+    nginx.kill()
     assert until(lambda: "a healthy application" in mesh.must("status"), 30)
 
 

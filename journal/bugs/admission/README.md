@@ -52,6 +52,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [One address took every socket](one-source-takes-all-sockets.md)
 - [One address took every WebSocket](one-source-takes-all-websockets.md)
 - [One address's slow uploads had others refused](one-source-uploads-hold-the-cap.md)
+- [An orphan whose port was shared held its permits](orphans-with-a-shared-port-hold-permits.md)
 - [A partner was evicted first](partner-evicted-first.md)
 - [A partner was refused at `max_rps` while strangers were served at other gateways](partner-gets-only-an-even-part.md)
 - [Partners had no priority at a service's or a route's limit](partners-at-a-services-limit.md)

@@ -27,12 +27,14 @@ bool ignore_bare_acks(int socket) {
 
 }  // namespace
 
-// It fails while another connection has the port, for instance, and is then tried again.
+// It fails while another program has the port, for instance, and is then tried again.
 bool FarEnd::send_syn() {
   const auto own = to_asio<boost::asio::ip::tcp::endpoint>(own_);
   const auto peer = to_asio<boost::asio::ip::tcp::endpoint>(application_);
   UniqueFd fd(socket(peer.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd || !ignore_bare_acks(fd.get())) return true;
+  const int on = 1;  // Linux gives the same port to connections to other servers
+  setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   if (bind(fd.get(), own.data(), own.size()) != 0) return errno != EADDRNOTAVAIL;
   setsockopt(fd.get(), IPPROTO_TCP, TCP_SYNCNT, &kSynRetries, sizeof kSynRetries);
   if (connect(fd.get(), peer.data(), peer.size()) == 0 || errno == EINPROGRESS) socket_ = std::move(fd);

@@ -49,7 +49,7 @@ class Orphans {
  private:
   struct Listing {
     Connections orphans;
-    /// Their application has closed too. They keep their ports for a minute, so no FarEnd could ask.
+    /// Their application has closed too, so no FarEnd need ask.
     std::set<Connection> ended;
   };
 
