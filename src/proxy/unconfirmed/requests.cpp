@@ -103,11 +103,10 @@ class UnconfirmedRequests::Prober {
     const auto peer = to_asio<Tcp::endpoint>(application_);
     if (boost::system::error_code error; !socket_.open(peer.protocol(), error))
       socket_.set_option(Tcp::socket::reuse_address(true));  // a FarEnd may need the port
-    socket_.async_connect(peer,
-                          attempt_.emplace().guard([this](boost::system::error_code error) {
-                            if (error == asio::error::connection_refused) return on_answer();
-                            if (!error) await_close();  // or its host may only be cut off
-                          }));
+    socket_.async_connect(peer, attempt_.emplace().guard([this](boost::system::error_code error) {
+      if (error == asio::error::connection_refused) return on_answer();
+      if (!error) await_close();  // or its host may only be cut off
+    }));
   }
 
   void await_close() {
