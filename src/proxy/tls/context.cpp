@@ -101,8 +101,12 @@ std::optional<Instant> verify_client(SSL_CTX* context, X509* certificate, std::s
   return is_good ? std::optional(expiry_of(X509_STORE_CTX_get0_chain(verification.get()))) : std::nullopt;
 }
 
+Certificate first_of(std::string_view chain) {
+  return std::move(read_certificates(chain, "a client's chain").at(0));
+}
+
 std::optional<Instant> verify_chain(SSL_CTX* context, std::string_view pem) {
-  return verify_client(context, read_certificates(pem, "a client's chain").at(0).get(), pem);
+  return verify_client(context, first_of(pem).get(), pem);
 }
 
 /// Gives OpenSSL the key for a ticket that it is about to seal or open.
@@ -263,6 +267,11 @@ bool TlsContext::trusts(std::string_view chain) const {
 
 bool TlsContext::asks_for_certificate() const {
   return SSL_CTX_get_verify_mode(context_.get()) != SSL_VERIFY_NONE;
+}
+
+std::string first_in_der(std::string_view chain) {
+  if (chain.empty()) return {};
+  return written_by([&](BIO* out) { i2d_X509_bio(out, first_of(chain).get()); });
 }
 
 std::unique_ptr<CertifiedClient> certified_client(const SSL* session) {

@@ -33,6 +33,9 @@ struct ClientCertificate {
   std::string chain;  ///< PEM: itself, and the issuers that came with it.
 };
 
+/// ClientCertificate::der, from its `chain`.
+std::string first_in_der(std::string_view chain);
+
 /// What is kept of a client that has shown a certificate.
 struct CertifiedClient {
   ClientCertificate certificate;

@@ -54,8 +54,11 @@ Task<> Guest::run(Context& context, std::shared_ptr<Service> service, detour::wi
   ++context.counters.guests();
   const IpAddress client = IpAddress::from_bytes(as_bytes(opening.client_address()));
   Sender sender{client, service->endpoint_for(client), opening.uses_tls()};
-  if (opening.has_certificate_subject())
-    sender.certificate = {.subject = opening.certificate_subject(), .names = opening.certificate_names()};
+  if (opening.has_certificate_subject()) {
+    sender.certificate = {.subject = opening.certificate_subject(),
+                          .names = opening.certificate_names(),
+                          .der = first_in_der(opening.certificate_chain())};
+  }
   for (const std::string& bytes : opening.hidden_addresses()) {
     const IpAddress address = IpAddress::from_bytes(as_bytes(bytes));
     if (!service->hider.hides(address)) sender.hidden_at_home.push_back(address);
