@@ -2,6 +2,7 @@
 
 #include <absl/strings/str_cat.h>
 
+#include "lab/internet/twins.hpp"
 #include "base/error.hpp"
 #include "lab/traffic/answer.hpp"
 #include "lab/traffic/draws.hpp"
@@ -151,6 +152,7 @@ Application::Application(Poller& poller, const scenario::Scenario& scenario, int
     : poller_(poller),
       settings_(scenario.origins),
       response_bytes_(scenario.clients.response_bytes),
+      has_ipv6_(scenario.has_ipv6()),
       origin_(origin),
       stage_(std::move(stage)),
       random_(random),
@@ -194,7 +196,10 @@ std::pair<Instant, std::string> Application::serve(const HttpMessage& request, i
   const Style style = is_payment ? draw_style(settings_, takes_gzip, random_) : Style::plain;
   const Answer answer(request_hash(request.method, request.target(), request.body), nonces_(), style);
   const size_t bytes = is_payment ? std::min<double>(draw(response_bytes_, random_), kMaxBodyBytes) : 0;
-  Answer::Message message = answer.message(bytes, stage_.application);
+  Endpoint own = stage_.application;
+  if (has_ipv6_ && answer.leak() != history::Leakiness::none && random_.chance(0.5))
+    own.address = internet::twin_of(own.address);
+  Answer::Message message = answer.message(bytes, own);
   const bool declined = style == Style::declined;
   const Duration service = declined ? Duration() : from_seconds(draw(settings_.service_ms, random_) / 1000);
 

@@ -38,6 +38,7 @@ class Application final : private Poller::Watcher {
   Poller& poller_;
   scenario::Origins settings_;
   scenario::Spread response_bytes_;
+  bool has_ipv6_;
   int origin_;
   OriginStage stage_;
   Random random_;

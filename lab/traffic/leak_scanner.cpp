@@ -6,6 +6,7 @@
 #include <netinet/tcp.h>
 
 #include <boost/endian/conversion.hpp>
+#include <charconv>
 
 #include "lab/internet/twins.hpp"
 
@@ -155,7 +156,7 @@ std::optional<history::Leak> LeakScanner::scan_packet(ByteView packet) const {
     }
     return found;
   };
-  if (const auto match = find_dotted(as_text(packet))) return leak(*match, "as text");
+  if (const auto match = find_written(as_text(packet))) return leak(*match, "as text");
 
   const bool ciphertext = encrypted_ && layout.from_service;
   std::optional<history::Leak> in_header;
@@ -171,7 +172,7 @@ std::optional<history::Leak> LeakScanner::scan_packet(ByteView packet) const {
 
 std::optional<history::Leak> LeakScanner::scan_text(std::string_view text, std::string_view where) const {
   constexpr size_t kContextBytes = 60;
-  std::optional<Match> match = find_dotted(text);
+  std::optional<Match> match = find_written(text);
   if (!match) match = find_binary(as_bytes(text), 0);
   if (!match) return std::nullopt;
   const size_t from = match->offset - std::min(match->offset, kContextBytes);
@@ -194,6 +195,31 @@ std::optional<LeakScanner::Match> LeakScanner::find_binary(ByteView bytes, size_
     }
   }
   return first;
+}
+
+std::optional<LeakScanner::Match> LeakScanner::find_written(std::string_view text) const {
+  const std::optional<Match> dotted = find_dotted(text);
+  return dotted ? dotted : find_in_ipv6(text);
+}
+
+/// An origin's IPv6 addresses are in its twin, as 2002:a07:2::1 is, or mapped, as ::ffff:a07:2 is.
+std::optional<LeakScanner::Match> LeakScanner::find_in_ipv6(std::string_view text) const {
+  constexpr size_t kGroupDigits = 4;
+  const char* const end = text.data() + text.size();
+  for (size_t colon = text.find(':', kGroupDigits); colon != std::string_view::npos;
+       colon = text.find(':', colon + 1)) {
+    const std::string_view before = text.substr(colon - kGroupDigits, kGroupDigits);
+    if (before != "2002" && before != "ffff" && before != "FFFF") continue;
+    std::uint16_t high = 0;
+    std::uint16_t low = 0;
+    const char* const middle = std::from_chars(text.data() + colon + 1, end, high, 16).ptr;
+    if (middle == end || *middle != ':') continue;
+    std::from_chars(middle + 1, end, low, 16);
+    const std::uint32_t ipv4 = std::uint32_t{high} << 16U | low;
+    const auto found = hidden_.find(ipv4);
+    if (found != hidden_.end() && found->second.v4() == ipv4) return Match{colon - kGroupDigits, found->second};
+  }
+  return std::nullopt;
 }
 
 std::optional<LeakScanner::Match> LeakScanner::find_dotted(std::string_view text) const {

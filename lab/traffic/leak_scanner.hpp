@@ -26,7 +26,9 @@ class LeakScanner {
   };
 
   [[nodiscard]] std::optional<Match> find_binary(ByteView bytes, size_t from) const;
+  [[nodiscard]] std::optional<Match> find_written(std::string_view text) const;
   [[nodiscard]] std::optional<Match> find_dotted(std::string_view text) const;
+  [[nodiscard]] std::optional<Match> find_in_ipv6(std::string_view text) const;
 
   absl::flat_hash_map<std::uint32_t, IpAddress> hidden_;  // in either byte order
   std::string first_octets_;                              // of those addresses, which have few

@@ -112,6 +112,15 @@ TEST_F(LeakScanner, TellsTheAddressFromOthersThatBeginAlike) {
     EXPECT_FALSE(finds(text)) << text;
 }
 
+TEST_F(LeakScanner, FindsTheOriginsIpv6AddressesAsText) {
+  for (const char* text : {"2002:a07:2::1", "2002:0A07:0002:0000:0000:0000:0000:0001", "::FFFF:a07:2"})
+    EXPECT_TRUE(finds(text)) << text;
+  for (const char* text : {"2002:", "2002:a07", "2002:a07:", "2002:a07:21::1", "2002:200:70a::1", "12:a07:2"})
+    EXPECT_FALSE(finds(text)) << text;
+  reply.payload = as_bytes("Location: http://[2002:a07:2::1]:8080/");
+  EXPECT_EQ(scan(packet::build_tcp(reply)), "the payload of IP protocol 6, at byte 58, as text");
+}
+
 TEST_F(LeakScanner, TakesAnyBytes) {
   Random random(1);
   for (int round = 0; round < 100'000; ++round) {

@@ -19,9 +19,12 @@ For promise 2, a site counts as announcing while it announces either family.
 Half of the markers of promise 2, and one of its two real connections, are on IPv6. The leak scanner reads the IPv6 header by itself, and does not walk extension headers:
 no site sends one, so whatever follows counts as payload, in which any match is a violation.
 
+Half of an application's leaks name its twin, which the lab lists in `hidden_addresses`. In binary a twin holds the four bytes that the scanner already sought.
+As text it does not, so the scanner also reads the two groups behind `2002:` and `ffff:`.
+
 The flood's mark used the IPv4 identifier, which IPv6 lacks. It now uses the source port, in both families.
 
 ## Left out
 
-The backhaul, and so every hidden address, is IPv4. Neighbours do not take Flowspec for IPv6. A client keeps its family when it retries, so
+The backhaul is IPv4. Neighbours do not take Flowspec for IPv6. A client keeps its family when it retries, so
 `tests/faults/test_ipv6.py` has the retry over the other one. The churned rules are IPv4, and `seawall-lab model` ignores both keys.

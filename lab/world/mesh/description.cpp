@@ -43,6 +43,15 @@ std::string describe_service(const Layout& layout) {
   return text;
 }
 
+/// Gateways reach the applications by IPv4, so the operator must name their other addresses.
+std::string describe_hidden_twins(const Layout& layout) {
+  if (!layout.scenario.has_ipv6()) return "";
+  std::vector<std::string> twins;
+  for (const StationIndex index : layout.with_role(Role::application))
+    twins.push_back(internet::twin_of(layout.stations()[index].address).to_string());
+  return fmt::format("\n[gateway]\nhidden_addresses = {}\n", twins);
+}
+
 /// Clients' HTTP/2 needs an early confirmation from the application.
 std::string describe_http2(const scenario::Scenario& scenario) {
   const bool for_clients = scenario.clients.http2_share > 0;
@@ -137,7 +146,7 @@ std::string describe_mesh(const Layout& layout, const std::set<StationIndex>& re
     if (station.role == Role::application) text += describe_origin(layout, station, removed);
     if (station.role == Role::controller) text += member("controller", station) + located(station.location);
   }
-  return text + describe_http2(layout.scenario);
+  return text + describe_hidden_twins(layout) + describe_http2(layout.scenario);
 }
 
 Settings scaled_limits(double scale) {
