@@ -72,7 +72,7 @@ struct Run {
   [[nodiscard]] std::optional<int> gateway_of(const ConnectionStory& story) const;
   /// Its own, or all of them if that is not known.
   [[nodiscard]] std::span<const GatewayHealth> possible_gateways(const ConnectionStory& story) const;
-  /// Whether one of those failed between its last answer and its end.
+  /// Whether one of those failed or drained between its last answer and its end. No drain explains a timeout.
   [[nodiscard]] bool may_have_lost_gateway(const ConnectionStory& story) const;
   /// "connection 7 from 240.0.0.1:5000 (gateway 2, last through fra)"
   [[nodiscard]] std::string describe(const ConnectionStory& story) const;

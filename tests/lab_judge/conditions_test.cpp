@@ -141,8 +141,8 @@ TEST(Survival, ClientsThatReachedOnlyADeadSiteDoNotDiluteTheShare) {
   EXPECT_THAT(violations(story.judge()), ElementsAre("survival: too few survived"));
 }
 
-TEST(Survival, AFullLinkIsNoDeadSite) {
-  Story story;
+/// Their site fails, and their packets to the next are lost.
+report::Report with_clients_behind_a_full_link(Story& story) {
   story.fault(Action::power_off, {NodeKind::site, 0}, 50);
   for (int index = 0; index < 30; ++index) {
     story.open(index);
@@ -151,7 +151,18 @@ TEST(Survival, AFullLinkIsNoDeadSite) {
     story.packet(62, 1, history::Fate::lost);
     story.failed(60, 0, Ending::timeout, 70);
   }
-  EXPECT_THAT(violations(story.judge()), ElementsAre("survival: too few survived"));
+  return story.judge();
+}
+
+TEST(Survival, AFullLinkIsNoDeadSite) {
+  Story story;
+  EXPECT_THAT(violations(with_clients_behind_a_full_link(story)), ElementsAre("survival: too few survived"));
+}
+
+TEST(Survival, ADrainExcusesNoTimeout) {
+  Story story;
+  story.fault(Action::drain, {NodeKind::gateway, 0}, 45);
+  EXPECT_THAT(violations(with_clients_behind_a_full_link(story)), ElementsAre("survival: too few survived"));
 }
 
 TEST(Survival, AConnectionThatItsOwnScheduleClosedIsNoCase) {

@@ -5,6 +5,7 @@
 
 #include "lab/model/mesh.hpp"
 #include "lab/model/peacetime.hpp"
+#include "tests/support/open_bug.hpp"
 #include "tests/support/paths.hpp"
 
 namespace seawall::model {
@@ -107,6 +108,23 @@ TEST(Planner, GainsFromNeighboursThatFilterWhetherOrNotTheFloodIsPureTcp) {
     };
     EXPECT_LT(misses("internet.flowspec_share=1"), 0.9 * misses("internet.flowspec_share=0")) << vectors;
   }
+}
+
+TEST(Planner, GainsFromFiltersUnderPureTcpOnSeveralSeeds) {
+#if __has_feature(address_sanitizer) || __has_feature(thread_sanitizer)
+  GTEST_SKIP() << "eight runs take too long under a sanitizer, and the test above runs the same code";
+#endif
+  test::OpenBug bug("for an unknown reason, upstream filters can add misses under a flood of SYNs");
+  const auto misses = [](const char* share) {
+    double sum = 0;
+    for (const char* seed : {"seed=1", "seed=2", "seed=3", "seed=4"}) {
+      const auto overrides = smaller({seed, "attack.vectors={syn=1}", share, "sites.link_share=0.4"});
+      sum += 1 - *play("mission", PolicyName::planner, overrides).report.on_time;
+    }
+    return sum;
+  };
+  bug.expect_at_most("misses with filters, over those without",
+                     misses("internet.flowspec_share=1") / misses("internet.flowspec_share=0"), 0.9, 1.25);
 }
 
 TEST(Planner, BeatsStaticAgainstAnAttackerWhoAimsAndCutsNobodyOff) {

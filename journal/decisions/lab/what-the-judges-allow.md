@@ -42,7 +42,7 @@ The tables below hold what still stands. A verdict of "kept" means kept under th
 | A lost packet restarts the reset's 5 s | waits.cpp | from its next packet reaching a site |
 | Until a request has arrived, any gateway's fault restarts them, and a stall counts only from 5 s after that fault | waits.cpp; run.cpp | The same |
 | Use is judged only for origins whose gateways are all in order, summed over origins, in fixed 5 s spans, after 3 s of excess, and not if over 2% of answers are slow | cap.cpp | running gateways use 95% of *their shares* |
-| A moved connection that is lost leaves the 95% if a possible gateway was failing **or draining**; while its gateway is unknown, that is any gateway. docs/concepts/promises.md names only a lost gateway | survival.cpp; run.cpp | The text leaves out only those that their schedule closed |
+| A moved connection that is lost leaves the 95% if a possible gateway was failing **or, unless it timed out, draining**; while its gateway is unknown, that is any gateway. docs/concepts/promises.md names only a lost gateway | survival.cpp; run.cpp | The text leaves out only those that their schedule closed |
 | "Only to a dead site" includes a live site that is cut off or rejoining | survival.cpp | a dead site |
 | A wrong drop counts only twice in a row, and never on an established connection. "Announcing but silent" needs a majority of gateways | rules.cpp | the maximum; new and established |
 

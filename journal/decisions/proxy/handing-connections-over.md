@@ -46,7 +46,7 @@ WebSocket stops reading there, and crosses as a passthrough link does, with the 
 ## Wrong guesses
 
 - That waiting for a kernel socket to empty would do. One client that heard nothing held a restart for 60 s. The send queue now crosses too.
-- That TCP and TLS were all of a connection's state. A second reader found the last refusal, which orders a pipeline, and the JA4 fingerprint. Neither has a test yet.
+- That TCP and TLS were all of a connection's state. A second reader found the last refusal, which orders a pipeline, and the JA4 fingerprint. `tests/faults/test_handed_over_state.py` tests both.
 
 ## A killed supervisor
 

@@ -79,3 +79,4 @@ Halving the shaping effort did not shorten the longest plan at 60 sites.
 The model's test that filters gain a tenth under a flood of pure TCP, on 12 sites with thin links, fails with the candidate, with 0.93% of misses against 0.98% without filters. Taking back the price on moving clients
 made that 1.46% against 1.16%. We took it for noise, and summed seeds 1 to 4. Filters then gave 4.46%
 against 4.01%, so they did harm. Today's planner fails that sum too, and so passes the test only on its one seed. The cause is not known, and comes first.
+`Planner.GainsFromFiltersUnderPureTcpOnSeveralSeeds` takes that sum, and is expected to fail: filters give 1.12 times the misses.
