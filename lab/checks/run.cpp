@@ -177,7 +177,8 @@ bool Run::may_have_lost_gateway(const ConnectionStory& story) const {
   const Instant last_sign_of_life = story.last_answer().value_or(story.connection->dialled);
   return std::ranges::any_of(possible_gateways(story), [&](const GatewayHealth& gateway) {
     return gateway.failing.touches(last_sign_of_life, story.connection->at) ||
-           (story.connection->ending != history::Ending::timeout && gateway.draining.touches(last_sign_of_life, story.connection->at));
+           (story.connection->ending != history::Ending::timeout &&
+            gateway.draining.touches(last_sign_of_life, story.connection->at));
   });
 }
 

@@ -2,8 +2,8 @@
 
 #include <absl/strings/str_cat.h>
 
-#include "lab/internet/twins.hpp"
 #include "base/error.hpp"
+#include "lab/internet/twins.hpp"
 #include "lab/traffic/answer.hpp"
 #include "lab/traffic/draws.hpp"
 #include "lab/traffic/http2_end.hpp"

@@ -217,7 +217,8 @@ std::optional<LeakScanner::Match> LeakScanner::find_in_ipv6(std::string_view tex
     std::from_chars(middle + 1, end, low, 16);
     const std::uint32_t ipv4 = std::uint32_t{high} << 16U | low;
     const auto found = hidden_.find(ipv4);
-    if (found != hidden_.end() && found->second.v4() == ipv4) return Match{colon - kGroupDigits, found->second};
+    if (found != hidden_.end() && found->second.v4() == ipv4)
+      return Match{colon - kGroupDigits, found->second};
   }
   return std::nullopt;
 }
