@@ -1,0 +1,85 @@
+"""A regular backup runs while the nodes return. The one node that knows of the last rule has kept its disk."""
+import time
+from pathlib import Path
+
+import pytest
+
+from rig.mesh import Mesh
+from rig.network import cut, heal
+from rig.open_bug import excused_if
+from rig.shell import require, sh, until
+
+RULE = "11.0.0.2"
+
+
+def witness_returns(cause):
+    return pytest.mark.parametrize("order", ["witness_first", pytest.param("witness_last", marks=pytest.mark.open_bug(cause))])
+
+
+def add_and_back_up(mesh):
+    require(until(lambda: mesh.ctl(f"rules add drop {RULE}").code == 0, 60), "no rule is acknowledged")
+    mesh.must("rules backup rules.txt")
+    require(RULE in Path("rules.txt").read_text(), "the backup lacks the rule")
+    time.sleep(3)  # for the site to note the version
+
+
+def mesh_with_a_snapshot():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 11.0.0.1")
+    mesh.kill("c-1")
+    sh("cp -a state-c-1 snapshot")
+    mesh.start("c-1")
+    mesh.await_ready()
+    return mesh
+
+
+def recover(mesh, witness, order, bring_back_the_other):
+    steps = [lambda: mesh.start(witness), bring_back_the_other]
+    first, second = steps if order == "witness_first" else reversed(steps)
+    first()
+    require(until(lambda: mesh.ctl("rules list").code == 0, 40), "no controller leads")
+    time.sleep(5)
+    mesh.ctl("rules backup rules.txt")
+    second()
+    require(until(lambda: "ON HOLD" in mesh.ctl("rules status").text, 30), "the loss was never noticed")
+    mesh.must("rules restore rules.txt")
+    rules = mesh.must("rules list")
+    with excused_if("11.0.0.1" in rules):
+        assert RULE in rules
+
+
+@witness_returns("a forced store needs only the gateways that are still in mesh.toml, and no site")
+def test_a_rule_survives_the_removal_of_a_lost_origin(order):
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}, controllers=3).up()
+    mesh.must("rules add drop 11.0.0.1")
+    mesh.kill("c-3", "b1")
+    add_and_back_up(mesh)
+    mesh.kill("c-1", "c-2", "a1", "s1")
+    mesh.controllers, mesh.origins = ["c-3"], {"b": ["b1"]}
+    mesh.init()
+    for name in mesh.nodes():
+        mesh.install(name)
+    mesh.start("c-3", words="--force-store")
+    recover(mesh, "s1", order, lambda: mesh.start("b1"))
+
+
+@witness_returns("no site is asked once every gateway is heard, though a rule can be acknowledged without any gateway")
+def test_a_rule_that_every_gateway_missed_survives_an_old_disk(order):
+    mesh = mesh_with_a_snapshot()
+    mesh.kill("a1")
+    add_and_back_up(mesh)
+    mesh.kill("c-1", "s1")
+    sh("rm -r state-c-1; mv snapshot state-c-1")
+    mesh.start("c-1")
+    recover(mesh, "s1", order, lambda: mesh.start("a1"))
+
+
+@witness_returns("sites without a lease vouch for a store that was not forced")
+def test_a_rule_that_a_cut_off_site_missed_survives_an_old_disk(order):
+    mesh = mesh_with_a_snapshot()
+    cut("s1")
+    add_and_back_up(mesh)
+    mesh.kill("c-1", "a1")
+    sh("rm -r state-c-1; mv snapshot state-c-1")
+    mesh.start("c-1")
+    recover(mesh, "a1", order, lambda: heal("s1"))
