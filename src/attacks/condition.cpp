@@ -9,7 +9,25 @@ namespace {
 
 constexpr size_t kSourcesShown = 10;
 /// More than scanners send to one address.
-constexpr double kLeastFutileSyns = 3;
+constexpr double kLeastFutileTries = 3;
+
+/// For a mesh that answers nobody: the furthest step that clients reach, if they are trying.
+std::optional<std::string> dead_end_in(const Sample& sample) {
+  const auto packets = [&](const char* vector) {
+    const auto found = sample.flood.vectors.find(vector);
+    return found == sample.flood.vectors.end() || sample.connections > 0 ? 0 : found->second;
+  };
+  const std::array<std::pair<double, std::string_view>, 4> steps{{
+      {sample.rejected, "requests a second are rejected, and none is answered"},
+      {sample.connections, "connections a second lead to no response"},
+      {packets("syn"), "SYNs a second lead to no connection"},
+      {packets("blocked"), "packets a second are blocked by rules, and nobody is served"},
+  }};
+  for (const auto& [rate, what] : steps) {
+    if (rate >= kLeastFutileTries) return fmt::format("{:.0f} {}", rate, what);
+  }
+  return std::nullopt;
+}
 
 std::vector<std::string> harm_in(const Sample& sample, const History& history) {
   std::vector<std::string> harm;
@@ -29,11 +47,6 @@ std::vector<std::string> harm_in(const Sample& sample, const History& history) {
   // Scanners fail some all the time. A certificate or an authority that is wrong fails most.
   if (sample.failed_handshakes >= 1 && sample.failed_handshakes > sample.all_services().of_clients())
     harm.push_back(fmt::format("{:.0f} TLS handshakes a second fail", sample.failed_handshakes));
-  // Clients whose replies are lost repeat their SYNs, and get no further.
-  const auto syns = sample.flood.vectors.find("syn");
-  if (syns != sample.flood.vectors.end() && syns->second >= kLeastFutileSyns && sample.connections == 0 &&
-      sample.all_services()[Served::answered] == 0 && !sample.shows(Kind::flood))
-    harm.push_back(fmt::format("{:.0f} SYNs a second lead to no connection", syns->second));
   // They count as failed only once their time is up.
   for (const auto& [name, count] : sample.unanswered) {
     const auto got = sample.services.find(name);
@@ -41,6 +54,10 @@ std::vector<std::string> harm_in(const Sample& sample, const History& history) {
       harm.push_back(fmt::format("{:.0f} requests unanswered for over 5 s by {}", std::ceil(count), name));
   }
   note(sample.late_share, 1, "requests delayed by full links");
+  if (harm.empty() && sample.all_services()[Served::answered] == 0 && !sample.shows(Kind::flood) &&
+      !sample.shows(Kind::bots)) {
+    if (const auto dead_end = dead_end_in(sample)) harm.push_back(*dead_end);
+  }
   return harm;
 }
 

@@ -91,6 +91,7 @@ Meter::Figures Meter::read(config::Role role, const Json& status) {
     for (const auto& [name, counts] : part(status, "/proxy/services").items()) {
       sample.services[name] = {counts.at("requests"), counts.at("waits")};
       sample.unanswered[name] = number(counts, "/unanswered");
+      totals["rejected"] += number(counts, "/rejected");
     }
     for (const Json& top : part(status, "/cap/top_bots")) add_source(sample.bots.sources, top, "/per_s");
     if (!part(status, "/cap/all").is_null()) sample.requests = status.at("cap");
@@ -147,6 +148,7 @@ Sample Meter::sample(Instant now) {
   sample.clean_packets = rates["filter.established"] + rates["filter.handshake"];
   sample.connections = rates["connections"];
   sample.bans = rates["bans"];
+  sample.rejected = rates["rejected"];
   for (const auto& [verdict, vector] : kVectorOfVerdict)
     sample.flood.vectors[vector] += rates[std::string("filter.") + verdict];
   judge_syns(sample, rates["filter.syn_answered"], rates["filter.syn_refused"]);

@@ -51,6 +51,7 @@ struct Sample {
   double connections = 0;
   double refused_connections = 0;  ///< Of real clients, at the SYN. An estimate during a SYN flood.
   double failed_handshakes = 0;    ///< Of TLS.
+  double rejected = 0;             ///< As in ServiceCounts.
   double bans = 0;
   Rates unanswered;       ///< No rates: by service, the requests that applications have had for over 5 s.
   double late_share = 0;  ///< Steering's estimate of what full links do, which no gateway can see.

@@ -87,7 +87,6 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void give_up() override {
     permit_.reset();
-    unanswered_.unlink();
     free_unused_key();
     if (holds_) holds_->is_withdrawn = true;
     if (std::exchange(has_place_, false)) {
@@ -152,10 +151,10 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void report_received() override {
     is_known_read_ = true;
-    unanswered_.unlink();
     if (has_place_) admission_.mark_answered(request_);
     if (permit_) permit_->report_read();
     free_unused_key();
+    if (!claim_) unanswered_.unlink();
   }
 
   [[nodiscard]] bool is_known_read() const override { return is_known_read_; }
@@ -365,6 +364,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   }
 
   void close() {
+    unanswered_.unlink();
     drop_claim();
     redirect_.reset();
     if (std::exchange(is_open_, false)) --admitter_.report_.levels.requests;

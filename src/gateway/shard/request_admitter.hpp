@@ -39,8 +39,8 @@ class RequestAdmitter final : public proxy::Admitter {
   /// Refuses excess requests whose time is up while their keys are still being claimed, if `can_free_keys`.
   /// It calls this itself.
   void check_deadlines(Instant now, bool can_free_keys);
-  /// The requests that an application has had for 5 s, and has not begun to answer. Those that may last are
-  /// left out.
+  /// The requests that an application has had for 5 s, and has not begun to answer. One with a key counts
+  /// until its response is whole. Those that may last are left out.
   [[nodiscard]] ServiceLevels count_unanswered(Instant now) const;
 
  private:
