@@ -6,7 +6,6 @@ import pytest
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.network import drop
-from rig.open_bug import excused_if
 from rig.shell import paced, require
 
 
@@ -20,8 +19,7 @@ def pay_and_watch(mesh, **settings):
     return tally(paced(5, 14, pay)), lines
 
 
-@pytest.mark.parametrize("stalls", ["before_its_head", pytest.param("behind_its_head", marks=pytest.mark.open_bug(
-    "a request counts as answered once its response has a head"))])
+@pytest.mark.parametrize("stalls", ["before_its_head", "behind_its_head"])
 def test_status_is_not_calm_while_every_response_stalls(stalls):
     def stall(request):
         request.read_body()
@@ -35,27 +33,22 @@ def test_status_is_not_calm_while_every_response_stalls(stalls):
     mesh.handle_with(stall)
     answers, lines = pay_and_watch(mesh)
     require(answers == {"timeout": 70}, answers)
-    with excused_if(lines == {"trial: calm"}):
-        assert "trial: calm" not in lines
+    assert "trial: calm" not in lines
 
 
-@pytest.mark.open_bug("a request whose body never arrives is in no count")
 def test_status_is_not_calm_while_the_provider_drops_long_packets():
     mesh = Mesh().up()
     require(mesh.ask(key="before", body=b"x" * 4000).status == 200, "a payment failed without the fault")
     drop("router", "meta length > 1200", "forward")
     answers, lines = pay_and_watch(mesh, body=b"x" * 4000)
     require(answers == {"timeout": 70}, answers)
-    with excused_if(lines == {"trial: calm"}):
-        assert "trial: calm" not in lines
+    assert "trial: calm" not in lines
 
 
-@pytest.mark.open_bug("what a limit or a packet rule turns away is never harm, even if it is every payment")
 @pytest.mark.parametrize("rule", ["limit 1 requests every 1m", "drop 100.64.0.0/10"], ids=["request_limit", "packet_block"])
 def test_status_is_not_calm_while_a_rule_stops_every_payment(rule):
     mesh = Mesh().up()
     mesh.must(f"rules add {rule}")
     answers, lines = pay_and_watch(mesh)
     require(answers.get("200", 0) <= 2, answers)
-    with excused_if(lines == {"trial: calm"}):
-        assert "trial: calm" not in lines
+    assert "trial: calm" not in lines

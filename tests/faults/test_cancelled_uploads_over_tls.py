@@ -6,7 +6,6 @@ import pytest
 from rig.certificates import certificate
 from rig.http2 import node
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import sh, spawn
 
 SERVER = """package main
@@ -34,7 +33,7 @@ const pay = key => new Promise(done => link.request({':method': 'POST', ':path':
 """
 
 
-@pytest.mark.parametrize("kind", ["plain", pytest.param("tls", marks=pytest.mark.open_bug("a cut upload keeps its turn while its alert waits"))])
+@pytest.mark.parametrize("kind", ["plain", "tls"])
 def test_payments_are_served_after_a_cancelled_upload(kind):
     tls = f'tls_name = "app"\ntls_ca = "{certificate("app")}"\n' if kind == "tls" else ""
     mesh = Mesh(services=[Service(port=443, tls="tls")], own_applications=True,
@@ -44,5 +43,4 @@ def test_payments_are_served_after_a_cancelled_upload(kind):
     spawn("server", f"./server {kind}", "app-a")
     mesh.up()
     labels = node(CLIENT).split()
-    with excused_if(len(labels) == 3 and set(labels) <= {"200", "out_of_turn"}):
-        assert labels == ["200"] * 3
+    assert labels == ["200"] * 3

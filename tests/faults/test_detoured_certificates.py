@@ -5,7 +5,6 @@ import pytest
 
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import require, sh, until
 
 
@@ -22,9 +21,7 @@ def client_at_a(mesh, name):
     return require(until(connect, 20, 0.02), "no connection reached a1")
 
 
-@pytest.mark.parametrize("detoured", ["neither", *(
-    pytest.param(attempt, marks=pytest.mark.open_bug("a detour's host does not learn the certificate's public key"))
-    for attempt in ("payment", "retry"))])
+@pytest.mark.parametrize("detoured", ["neither", "payment", "retry"])
 def test_a_key_pair_is_known_on_a_detour(detoured):
     services = [Service("plain"), Service(port=443, tls="tls", lines=f'client_ca = "{certificate("ca")}"')]
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=services).up()
@@ -43,5 +40,4 @@ def test_a_key_pair_is_known_on_a_detour(detoured):
 
     require(pay(old, detoured == "payment") == "200", "the payment failed")
     retry = pay(new, detoured == "retry")
-    with excused_if(retry == "200" and mesh.runs("order-1001") == 2):
-        assert (retry, mesh.runs("order-1001")) == ("409 key_answer_withheld", 1)
+    assert (retry, mesh.runs("order-1001")) == ("409 key_answer_withheld", 1)

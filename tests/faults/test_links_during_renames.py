@@ -5,7 +5,6 @@ import time
 import pytest
 
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import paced, require, spawn, until
 
 GREETER = "require('net').createServer(link => link.on('error', () => {}).end('hello')).listen(7001)"
@@ -17,7 +16,7 @@ def is_greeted(mesh):
     return False
 
 
-@pytest.mark.parametrize("name", ["link", pytest.param("wire", marks=pytest.mark.open_bug("a closed service is reported under its new name alone"))])
+@pytest.mark.parametrize("name", ["link", "wire"])
 def test_new_links_avoid_an_origin_without_a_server_during_a_rename(name):
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[Service(), Service("link", 7000, (7001,), lines='protocol = "tcp"')], own_applications=True)
     for origin in mesh.origins:
@@ -36,5 +35,4 @@ def test_new_links_avoid_an_origin_without_a_server_during_a_rename(name):
     greeted = sum(paced(10, 4, lambda n: is_greeted(mesh)))
     mesh.reload("s1")
     assert until(lambda: all(is_greeted(mesh) for _ in range(40)), 20)
-    with excused_if(greeted > 0):
-        assert greeted == 40
+    assert greeted == 40

@@ -6,6 +6,8 @@
 **Cause.** A gateway tells the sites which services are closed by their names. `closed_services` adds the old name only from `former_name`,
 which `seawall init` refuses with `protocol = "tcp"`. The site therefore takes the service for open there, and passthrough has no detours.
 
-**Not fixed.** It could use the former names that `init` records, as [open connections do](../proxy/rename-resets-passthrough-links.md).
+**Fix.** It also adds the last name that `init` recorded, as [open connections do](../proxy/rename-resets-passthrough-links.md), unless another service has that name now. A site that reloads before the gateways still knows only the new name.
+
+**Cost.** Eight bytes in a beacon.
 
 **Test.** `tests/faults/test_links_during_renames.py`.

@@ -6,6 +6,6 @@ Three payments that it began 2 seconds later all got 503 `out_of_turn`. They wer
 **Cause.** `Call::break_off` waits up to `application_timeout_s` for the server to take [the fatal alert](alert-waits-behind-unread-body.md).
 `Exchange::forward` keeps the stream's place in its connection's order meanwhile, although the upload can no longer arrive whole.
 
-**Not fixed.** The stream could leave its place before that wait.
+**Fix.** The stream passes its turn before that wait, if its client has left and no whole request or message has reached the server. It costs nothing.
 
 **Test.** `tests/faults/test_cancelled_uploads_over_tls.py`.

@@ -40,7 +40,8 @@ LoadedSetup setup_for(const identity::Profile& profile, const Path& state, size_
 
 /// Sites cannot tell apart the services at one endpoint. While any is healthy here, the others' requests come
 /// too, and take detours.
-std::vector<std::uint64_t> closed_services(const config::MeshConfig& mesh, const std::vector<bool>& healthy) {
+std::vector<std::uint64_t> closed_services(const config::MeshConfig& mesh, const proxy::wire::Setup& setup,
+                                           const std::vector<bool>& healthy) {
   const std::vector<config::Service>& services = mesh.services;
   std::set<Endpoint> open;
   for (size_t index = 0; index < services.size(); ++index) {
@@ -49,8 +50,13 @@ std::vector<std::uint64_t> closed_services(const config::MeshConfig& mesh, const
   std::vector<std::uint64_t> closed;
   for (const config::Service& service : services) {
     if (open.contains(service.endpoint)) continue;
-    for (const std::string& name : std::set{service.name, config::name_before_rename(mesh, service)})
-      closed.push_back(stable_hash(name));
+    std::set names{service.name, config::name_before_rename(mesh, service)};
+    for (const proxy::wire::Service& described : setup.services()) {
+      if (described.name() != service.name || described.former_names().empty()) continue;
+      const std::string& last = *described.former_names().rbegin();
+      if (std::ranges::count(services, last, &config::Service::name) == 0) names.insert(last);
+    }
+    for (const std::string& name : names) closed.push_back(stable_hash(name));
   }
   return closed;
 }
@@ -331,7 +337,7 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   std::vector<bool> open = healthy;
   for (size_t index = 0; index < open.size(); ++index)
     open[index] = healthy[index] && !admission_.supervisor().passes_on(index);
-  if (!shut) room.closed_services = closed_services(node_.config(), open);
+  if (!shut) room.closed_services = closed_services(node_.config(), setup_, open);
   if (room.takes_regulars && room.bearable < 1) {
     if (const auto regulars = regulars_.for_sites(node_.config().gateway.partners, Clock::now()))
       handlers_.on_regulars(*regulars);

@@ -308,6 +308,10 @@ Task<Next> Exchange::forward() {
     relay_ = nullptr;
     status_ = relay.outcome().status;  // unless it is 0, the lease may have given its connection back
     note_result(relay.outcome(), trouble);
+    // What follows can take long, and a cancelled upload will never arrive whole.
+    if (relay.upload_was_cut() && request_.is_abandoned() && !relay.may_have_run_in_part() &&
+        !relay.delivered_request())
+      pass_turn(Placed::all);
     const bool is_broken_off = trouble && relay.upload_was_cut() && co_await relay.break_off();
     if (is_broken_off && ticket_ && !relay.may_have_run_in_part()) ticket_->leave_key_unused(status_);
     is_delivered = trouble && relay.delivered_request();
@@ -353,9 +357,11 @@ void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
     std::shared_ptr<Service> service;  // whose pool the lease needs
     Pool::Lease lease;
   };
-  // Its server may still be working on it. One that gets no more requests must not keep them from the others.
-  auto review = [place = ticket_->take_place(), &context = context_, server = lease.application()]() mutable {
-    if (!context.servers_in_use.contains(server)) place.reset();
+  // Its server may still be working on it. One that gets no more requests must not keep them from the others,
+  // nor must a handler that is stuck for good.
+  auto review = [place = ticket_->take_place(), &context = context_, server = lease.application(),
+                 until = Clock::now() + context_.application_timeout]() mutable {
+    if (!context.servers_in_use.contains(server) || Clock::now() >= until) place.reset();
   };
   context_.abandoned.watch(
       stream,

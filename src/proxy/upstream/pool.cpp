@@ -299,10 +299,12 @@ void Pool::close_stale(Instant now) {
   }
 }
 
-std::set<Endpoint> Pool::unbarred() const {
+std::set<Endpoint> Pool::in_use() const {
+  Health best = Health::sick;
+  for (const Member& member : members_) best = std::min(best, member.health);
   std::set<Endpoint> servers;
   for (const Member& member : members_) {
-    if (member.health != Health::barred) servers.insert(member.endpoint);
+    if (member.health == best) servers.insert(member.endpoint);
   }
   return servers;
 }

@@ -118,7 +118,8 @@ class Pool {
   void succeed(Pool& old);
   /// Those that are left out are well.
   void set_health(std::map<Endpoint, Health> health);
-  [[nodiscard]] std::set<Endpoint> unbarred() const;
+  /// Those that are well or, if none is, those that are not barred.
+  [[nodiscard]] std::set<Endpoint> in_use() const;
   /// Closes one connection to it, as soon as one is idle. A server with a process for each can then take
   /// another.
   void give_up_one(const Endpoint& application);

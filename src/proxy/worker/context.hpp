@@ -74,7 +74,7 @@ struct Context {
   AccessLog access_log;
   Counters counters;
   wire::Conditions conditions;
-  std::set<Endpoint> servers_in_use;  ///< Listed, and not barred.
+  std::set<Endpoint> servers_in_use;  ///< As in Pool::in_use().
   bool is_refusing = false;           ///< The process is about to end, so no request may begin to run.
   Duration idle_timeout{};
   Duration application_timeout{};

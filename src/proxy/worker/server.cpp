@@ -221,7 +221,7 @@ void Server::apply_conditions() {
           sick.barred() ? Pool::Health::barred : Pool::Health::sick;
     }
     service->pool.set_health(std::move(health));
-    context_.servers_in_use.merge(service->pool.unbarred());
+    context_.servers_in_use.merge(service->pool.in_use());
     std::vector<std::string> ticket_keys;
     for (const auto& key : context_.conditions.ticket_keys().keys()) {
       if (key.service() == name) ticket_keys.push_back(key.secret());
