@@ -5,11 +5,13 @@
 | Server | What it does | Measured |
 | --- | --- | --- |
 | Node 18 | Closes a connection, and then runs a request that was on its way | 1, 1 and 7 lost outcomes in 1,000 payments, through ten closes |
-| Hypercorn | Closes idle connections without GOAWAY, so a request can cross that | 1 of 1,200 in one stop. It had not run |
+| Hypercorn | Closes idle connections without GOAWAY, so a request can cross that | 1 of 1,200 and 3 of 600, in a stop each. None had run |
 | Jetty 9.4 | Sends GOAWAY, and closes 3 ms later | None of 1,200 in one stop. A tester had seen 6 |
-| grpcio | Answers `CANCELLED` for calls that it has accepted and not begun, which is stored | 4 of 1,600, by a tester |
+| grpcio | Answers `CANCELLED` for calls that it has accepted and not begun, which is stored | 4 of 1,600, by a tester, and 1 of 600 |
+| Tomcat 10.1 | Answers 404 while it removes its application, which is stored | 1 and 0 of 600, in a stop each |
 
 **Why it stays.** Each sends the same bytes as a server that ran the request and then died or cancelled it.
+Tomcat's 404 and grpcio's `CANCELLED` are whole responses on a stream that the server has accepted. To free their keys would run a payment twice if its handler gave that status after charging.
 Sending the head first, and the body only once that is confirmed, would save Hypercorn's. It was not built: a handler that needs no body runs at the head, and would run twice if its server then crashed.
 
-**Test.** With Node 18, `node_closes_strand_no_key` is expected to fail, by at most 30 payments.
+**Test.** With Node 18, `node_closes_strand_no_key` is expected to fail, by at most 30 payments. So are the tests of Hypercorn, grpcio and Tomcat in tests/faults/test_graceful_stops.py.

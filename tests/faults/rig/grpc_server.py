@@ -1,6 +1,7 @@
 """An ordinary gRPC server, which notes what it does in the file `ran`: grpc_server.py [--threads N] [--broken] PORT"""
 import argparse
 import concurrent.futures
+import signal
 import threading
 import time
 from pathlib import Path
@@ -96,5 +97,6 @@ server = grpc.server(concurrent.futures.ThreadPoolExecutor(options.threads), [gr
     "WatchUnread": grpc.stream_stream_rpc_method_handler(watch),
     "Echo": grpc.stream_stream_rpc_method_handler(lambda messages, context: messages)})])
 server.add_insecure_port(f"0.0.0.0:{options.port}")
+signal.signal(signal.SIGTERM, lambda *_: server.stop(10))
 server.start()
 server.wait_for_termination()
