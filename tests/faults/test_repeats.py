@@ -182,13 +182,13 @@ def test_a_client_that_is_known_only_by_its_address_gets_no_others_answer():
     assert mesh.client("100.80.0.72").ask(key="order-1001", headers=ANONYMOUS).label == "409 key_in_use"
 
 
-def detour_past(mesh, fault, is_keyed=True):
+def detour_past(mesh, fault, is_keyed=True, **request):
     """Twenty requests leave origin a just after the fault has struck b1. Returns their answers by key."""
     clients = {f"pay-{n}": mesh.client_of("a1") for n in range(20)}
     mesh.application("a").stop()
     require(until(lambda: clients["pay-0"].ask().status == 200, 10), "no request takes a detour")
     fault("b1")
-    return dict(zip(clients, together(lambda key: clients[key].ask(key=key if is_keyed else None), clients)))
+    return dict(zip(clients, together(lambda key: clients[key].ask(key=key if is_keyed else None, **request), clients)))
 
 
 def test_a_request_that_never_ran_gets_no_502():
@@ -228,9 +228,18 @@ def test_no_request_is_declined_that_a_frozen_host_may_yet_run(is_home_well):
     assert {answers[receipt.key].status for receipt in mesh.receipts if receipt.key and receipt.origin == "b"} <= {502}
 
 
-@pytest.mark.open_bug("without a key, a host that is dead cannot be told from one that will yet run the request")
 def test_a_request_without_a_key_that_never_ran_gets_no_502():
     mesh = Mesh(THREE).up()
     answers = detour_past(mesh, mesh.kill, is_keyed=False).values()
-    with excused_if(set(tally(answers)) <= {"200", "502 outcome_unknown"}):
-        assert 502 not in [answer.status for answer in answers]
+    assert {answer.status for answer in answers} <= {200, 503}
+
+
+@pytest.mark.parametrize("is_keyed, size", [(False, 10), (True, 1_500_000)], ids=["no_key", "upload"])
+def test_a_frozen_host_gets_no_request_that_cannot_be_repeated(is_keyed, size):
+    mesh = Mesh(THREE).up()
+    answers = detour_past(mesh, lambda name: mesh.signal_all(name, signal.SIGSTOP), is_keyed, path="/late", body=bytes(size))
+    mesh.signal_all("b1", signal.SIGCONT)
+    time.sleep(3)
+    statuses = [answer.status for answer in answers.values()]
+    assert set(statuses) <= {200, 503}
+    assert sum(receipt.path == "/late" for receipt in mesh.receipts) == statuses.count(200)

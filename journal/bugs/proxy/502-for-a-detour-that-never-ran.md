@@ -7,12 +7,12 @@
 **Fix.** With a key it need not. A host now says a word as soon as it has a guest. If none came, the home asks for a new ruling, and the ledger lets only one of the two attempts
 run. Should that be refused, the client gets 502 as before, since the first host may still wake.
 
-**Not fixed** without a key. The host would have to wait for the home's "go" before it sends anything. That adds a round trip between origins to every detour, within the same
-1.5 s and just when origins are full, and the host can still die while the "go" is on its way. The 502 says no more than that the outcome is unknown, which is true.
+**Fix for the rest.** A request without a key, one with a long body and a guest cannot be repeated so. The home now keeps such a request until the host's word has come.
+If none comes, nothing has left, and the client gets 503. An earlier try of this was dropped for its delay, and because a host of 0.2.0 says no word. One of 0.4.0 does.
 
-**A try** had the home hold a request without a key until the host's word came. The test passed. But with 80 ms between origins, such a detour took 247 ms in place of 167. And a host of 0.2.0 says no word,
-so in an upgrade a detour to one got 503 after 1.7 s, where it gets 200 today. It was not kept. Once 0.2.0 need not be served, it would narrow the window from 0.4 s to a round trip.
+A host can still die in the round trip after its word. That looks like a death just after the request ran, so its 502 is true.
 
-**Cost.** One more small message for each detour. Such a request waits up to 1.5 s longer.
+**Cost.** One more small message for each detour, and a repeated request waits up to 1.5 s longer. A request that is kept takes one more round trip between origins: the earlier try measured 247 ms in place of 167.
+The host counts that wait toward the request's 1.5 s.
 
-**Tests.** The last four of `tests/faults/test_repeats.py`. That without a key is expected to fail.
+**Tests.** `never_ran` and `frozen_host` in tests/faults/test_repeats.py.

@@ -13,7 +13,6 @@ tests/faults/test_look_alikes.py plays the other history for those of test_repea
 | A client that starts again under a new token gets 409 for its redirect | A stranger with that key and body, where the redirect came after a charge. Running it charges twice, and its `Location` may be the other's receipt | `token_behind_a_redirect` |
 | A mesh with no disk left runs old keys again | A first installation, which must take keys. Profiles, disks and the request are equal in both, and `init` cannot know whether its profiles were ever started | `sites_are_new_too` |
 | A copy of an export from just before a loss frees a charged key, if nothing has succeeded since | [A true export, after a request that never arrived](../../bugs/ledger/copied-export-frees-charged-key.md) | `just_before_the_loss` |
-| A detour without a key gets 502 and never ran | [A host that is only frozen](../../bugs/proxy/502-for-a-detour-that-never-ran.md) | `without_a_key` |
 
 A second reader looked for a sign that tells the pairs apart, and found none that is safe:
 

@@ -19,6 +19,8 @@ constexpr Duration kLongWait = 250ms;
 constexpr Duration kEarlyRefusal = 600ms;
 /// A detour that takes so long to be confirmed has waited for room.
 constexpr Duration kSlowDetour = 600ms;
+/// The least that a host has to show itself alive.
+constexpr Duration kTimeForWord = 400ms;
 constexpr size_t kFewWebSockets = 8;
 /// To the applications of one origin.
 constexpr int kMostResends = 3;
@@ -154,6 +156,7 @@ Task<std::optional<Trouble>> Exchange::read_request() {
   std::vector<Field> sent = request_.head().fields;
   has_bad_key_ = service_->keys.has_bad_key(request_.head());
   if (is_guest()) {
+    request_.held_for = Clock::now() - request_.began();  // by its home, until that had our word
     request_.head().remove("Transfer-Encoding");
     request_.head().fields.push_back({"Via", "1.1 seawall"});
     if (const std::string* id = request_.head().find(kRequestIdField))
@@ -375,22 +378,27 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   outcome_ = "detoured";
   std::optional<Trouble> trouble;
   bool host_was_heard = true;
+  // A request that cannot be repeated is sent only to a host that has just shown itself alive.
+  const bool may_repeat = keyed_ && !request_.is_long() && !is_guest();
   {
     Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
     bool has_room = false;
-    trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), [&](Placed placed) {
+    const auto on_placed = [&](Placed placed) {
       if (history_.turn != nullptr && placed != Placed::more && !std::exchange(has_room, true) &&
           Clock::now() - asked_ >= kSlowDetour)
         history_.turn->on_shortage();
       pass_turn(placed);
-    });
+    };
+    if (!may_repeat)
+      trouble = co_await detour.await_host(std::max(asked_ + kTimeToConnect, Clock::now() + kTimeForWord));
+    if (!trouble) trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), on_placed);
     host_was_heard = detour.host_was_heard();
     note_result(detour.outcome(), trouble);
   }
   if (!trouble) co_return reply_.next();
   // Most likely that host was dead already. If it was not, the key lets only one of the two run.
-  if (trouble->refusal == Refusal::outcome_unknown && !host_was_heard && keyed_ && !request_.is_long() &&
-      !is_guest() && !std::exchange(is_in_doubt_, true)) {
+  if (trouble->refusal == Refusal::outcome_unknown && !host_was_heard && may_repeat &&
+      !std::exchange(is_in_doubt_, true)) {
     make_last();
     asked_ = Clock::now();
     co_return co_await ask_again(false);

@@ -39,6 +39,21 @@ Detour::Detour(Context& context, const Service& service, Fiber& fiber, const Ver
   reply_.while_blocked = [this] { return call_.upload(); };
 }
 
+Task<std::optional<Trouble>> Detour::await_host(Instant deadline) {
+  const detour::Pipe& pipe = *host_.pipe();
+  bool has_time = true;
+  while (has_time && !pipe.was_heard() && !pipe.is_closed()) has_time = co_await fiber_.wait(deadline);
+  if (request_.is_abandoned()) co_return Trouble{std::nullopt, Ending::broken};
+  if (pipe.was_heard() && !pipe.is_closed()) co_return std::nullopt;
+  co_return Trouble{hosts_refusal().value_or(Refusal::gateway_busy)};
+}
+
+std::optional<Refusal> Detour::hosts_refusal() {
+  const auto refusal = refusal_named(host_.pipe()->refusal());
+  context_.counters.lost_detours() += !refusal;
+  return refusal;
+}
+
 Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withholds,
                                          std::function<void(Placed)> on_placed) {
   call_.on_placed = std::move(on_placed);
@@ -69,11 +84,8 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
 Task<std::optional<Trouble>> Detour::read_final_head() {
   while (true) {
     std::optional<Trouble> trouble = co_await call_.read_head();
-    if (trouble && trouble->refusal == Refusal::outcome_unknown) {
-      const auto refusal = refusal_named(host_.pipe()->refusal());
-      context_.counters.lost_detours() += !refusal;
-      trouble->refusal = refusal.value_or(Refusal::outcome_unknown);
-    }
+    if (trouble && trouble->refusal == Refusal::outcome_unknown)
+      trouble->refusal = hosts_refusal().value_or(Refusal::outcome_unknown);
     if (trouble) co_return trouble;
     const Head& head = call_.answer().head();
     if (head.status >= 200 || head.status == 101) co_return std::nullopt;

@@ -16,6 +16,9 @@ class Detour {
   Detour& operator=(const Detour&) = delete;
   ~Detour() { reply_.while_blocked = nullptr; }
 
+  /// Waits for the host's first word, with nothing of the request sent. After trouble, it can never run
+  /// there.
+  Task<std::optional<Trouble>> await_host(Instant deadline);
   /// As Relay::run(). A refusal says that the request did not run only if the host has said so.
   Task<std::optional<Trouble>> run(std::function<bool(const Head&)> withholds,
                                    std::function<void(Placed)> on_placed);
@@ -26,6 +29,8 @@ class Detour {
   Task<std::optional<Trouble>> read_final_head();
   Task<std::optional<Trouble>> pass_in_parts();
   bool withholds_end();
+  /// Counts the detour as lost if its host has named none.
+  std::optional<Refusal> hosts_refusal();
 
   Context& context_;
   Fiber& fiber_;
