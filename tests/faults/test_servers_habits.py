@@ -14,7 +14,10 @@ import http.server, os, ssl, sys
 class Request(http.server.BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     def do_POST(self):
-        self.rfile.read(int(self.headers["Content-Length"]))
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        if self.path == "/json":
+            self.close_connection = True
+            return self.wfile.write(b"HTTP/1.1 200 OK\\r\\nContent-Type: application/json\\r\\n\\r\\n" + body)
         self.close_connection = self.path in ("/unframed", "/crash")
         self.wfile.write(b"HTTP/1.1 200 OK\\r\\n" + (b"" if self.close_connection else b"Content-Length: 4\\r\\n") + b"\\r\\npaid")
         if self.path == "/crash":
@@ -49,6 +52,16 @@ def test_an_answer_that_ends_with_a_bare_close_of_tls_is_passed_on():
     answer = start_with_tls().ask("/unframed")
     with excused_if(answer.label == "502 outcome_unknown"):
         assert answer.status == 200
+
+
+def test_json_needs_no_closing_alert_if_it_is_whole():
+    mesh = start_with_tls()
+    for size in (1, 300_000):
+        body = b'{"paid": [{"note": "%s"}]}' % (b"}" * size)
+        answers = [mesh.ask("/json", f"pay-{size}", body) for _ in range(2)]
+        assert [(answer.label, answer.body == body) for answer in answers] == [("200", True), ("200 replay", True)]
+        assert mesh.ask("/json", f"cut-{size}", body[:-1]).status in (0, 502)
+        assert mesh.ask("/json", f"cut-{size}", body[:-1]).status == 409
 
 
 def test_an_answer_that_a_crash_cuts_is_not_passed_on_as_whole():

@@ -230,6 +230,9 @@ void Call::on_final_head() {
   final_status_ = head.status;
   reader_ = OutcomeReader(head);
   is_live_ = is_live(head);
+  if (application_.uses_tls() && answer_.framing().kind == Framing::Kind::until_close &&
+      JsonEnd::applies_to(head))
+    json_.emplace();
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
@@ -278,7 +281,9 @@ void Call::parse() {
     if (!is_valid_status(status) || (status < 200 && status != 101)) return;
     on_final_head();
   }
-  reader_.add(std::string_view(answer_.body()).substr(known));
+  const std::string_view part = std::string_view(answer_.body()).substr(known);
+  reader_.add(part);
+  if (json_) json_->add(part);
   if (answer_.done() && answer_.framing().kind == Framing::Kind::length)
     answer_.trailers() = application_.take_trailers();
   if (answer_.done()) reader_.end(answer_.trailers());
@@ -290,7 +295,10 @@ void Call::parse() {
 
 Io Call::try_read() {
   if (application_.must_give_way()) return Io::blocked;
-  const Io result = application_.try_receive();
+  Io result = application_.try_receive();
+  if (result == Io::failed && json_ && json_->is_whole() && application_.was_ended_by_peer() &&
+      !application_.was_reset())
+    result = Io::closed;
   if (result == Io::done && std::exchange(would_be_orphaned_, false)) application_.reset_on_close(true);
   if (result == Io::done) parse();
   if (result == Io::blocked) report_placed();

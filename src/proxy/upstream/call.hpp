@@ -2,6 +2,7 @@
 // time, since an application may begin to answer before it has read the request.
 #pragma once
 
+#include "proxy/http/json_end.hpp"
 #include "proxy/http/parser.hpp"
 #include "proxy/request/history.hpp"
 #include "proxy/request/incoming_request.hpp"
@@ -135,7 +136,8 @@ class Call {
 
   Parser answer_;
   OutcomeReader reader_;
-  int final_status_ = 0;  // until its head has come
+  std::optional<JsonEnd> json_;  // if nothing else but TLS's closing alert would show the answer's end
+  int final_status_ = 0;         // until its head has come
   Instant answered_;
   bool may_reuse_ = false;
   bool is_live_ = false;
