@@ -16,4 +16,7 @@
 An answer of 17 MB got 409 as before. So a higher limit moves the bug, and lets one client hold up others. It was not kept. Why 15 MB could not be read back was not traced.
 A fix would store long answers in pieces, apart from the claims, and would still need a limit.
 
+Two smaller changes were weighed, and not built. Applying the limit after compression does nothing for the test's random bytes, or for a PDF or an archive. A limit of 2 MiB would fit the test and only move the bug.
+No design removes it: a replay may not run the request again, so it needs the stored bytes, and a response can be longer than any disk.
+
 **Test.** `large_answer` in tests/faults/test_repeats.py, which is expected to fail.

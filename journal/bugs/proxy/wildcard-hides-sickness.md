@@ -10,4 +10,7 @@ It is not tried sooner, since `www` may be a static site that passes whatever ai
 **Open** for one that serves only names which the gateway was never given. Only a client's `Host` shows them. But "this name gives 503, and the address 400" is also what a healthy application shows when a stranger asks for a shop
 that is closed, and acting on it would let him take out every origin. Learning only names that have passed is no safer: a tenant can open his shop and then close it.
 
+The two tests prove this. Their applications differ only under `open.shop.example`, a name that no client has yet sent, and that the gateway cannot guess. So it sees the same responses in both, and must treat them alike.
+To wait longer than the twin watches would pass both tests, and still let the stranger take the application out.
+
 **Tests.** In tests/faults/test_health_checks.py: `all_names_of_a_wildcard`. `wildcard_certificate` is expected to fail, and `closed_shop` plays its twin.
