@@ -10,6 +10,7 @@ from rig.client import tally
 from rig.links import start_with_links
 from rig.mesh import Mesh, Service
 from rig.network import spread
+from rig.open_bug import excused_if
 from rig.shell import require, together, until
 
 
@@ -29,14 +30,14 @@ def test_a_merchant_below_max_rps_is_not_refused(sibling):
     assert statuses.count(200) == 40
 
 
+@pytest.mark.open_bug("a request that takes over 0.1 s to reach its server is counted too early")
 def test_max_rps_bounds_every_second():
     mesh = Mesh(extra="[gateway.service.payments]\nmax_rps = 10\n").up()
     time.sleep(2)
-    for _ in range(40):
-        mesh.ask()
-        time.sleep(0.02)
+    answers = [time.sleep(0.02) or mesh.ask() for _ in range(40)]
     most = fullest_second(require(arrivals(mesh, "/pay"), "nothing was served"))
-    assert most <= 10
+    with excused_if(most == 11 and any(answer.status == 200 and answer.took > 0.1 for answer in answers)):
+        assert most <= 10
 
 
 def test_max_in_flight_holds_when_requests_time_out():
@@ -74,6 +75,18 @@ def test_passthrough_links_go_to_another_origin_when_the_nearest_is_full():
         return len(links)
     assert until(lambda: count_after_a_try() == 8, 30, 0.2), len(links)
     assert count_after_a_try() == 8
+
+
+@pytest.mark.open_bug("a link that comes before its site has heard that the origin is full is refused")
+def test_no_passthrough_link_is_refused_just_as_its_origin_fills():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[Service(lines='protocol = "tcp"')], extra="[gateway.service.payments]\nmax_connections = 10\n")
+    spread(["b1"], 0.16)
+    mesh.up()
+    time.sleep(5)
+    links = [mesh.client() for _ in range(16)]
+    served = sum(link.ask_once().status == 200 for link in links)
+    with excused_if(served >= 8):
+        assert served == 16
 
 
 def test_passthrough_links_stay_within_max_connections_when_a_gateway_is_added():

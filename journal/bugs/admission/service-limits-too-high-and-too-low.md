@@ -14,3 +14,5 @@
 | The eleventh idle gRPC stream was refused | It counted as an upload after its answer had begun | `test_idle_grpc_streams_are_not_counted_as_uploads` |
 
 **Fix and cost.** See [one table of limits](../../decisions/admission/one-table-of-limits.md). A burst for one of several services now waits too, where it was taken for a frozen application and refused.
+
+**Still open.** On crowded cores `test_max_rps_bounds_every_second` once saw 11 requests for 10. By the code, one that takes over 0.1 s to reach its server is counted too early. Counting from its confirmation alone would leave a slow service only part of its `max_rps`. The test excuses one such request.

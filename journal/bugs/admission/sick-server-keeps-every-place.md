@@ -6,10 +6,10 @@ A reload added a healthy server, and 20 of 20 payments still got 503 `gateway_bu
 **Cause.** A request that has timed out [gives up its place](frozen-server-keeps-every-place.md) only once its server is barred or removed.
 This server still accepts connections and answers probes, so it is only sick, and `Pool::unbarred` counts it as in use.
 
-**A first try** freed the places of a sick server that has a healthy sibling. The tester then showed the same outage at a server that is healthy again, but whose eight handlers stay stuck.
+**Fix.** A sick server's places are freed while another server is healthy.
 
-**Fix.** That, and a place is kept for at most another `application_timeout_s`.
+**Still open.** The tester showed the same outage at a healthy server whose eight handlers stay stuck. Freeing a place after a second `application_timeout_s` cured that, and was undone. A stuck handler looks like a slow one, so any time limit lets a slow server have several times `max_in_flight`, which [was a bug too](service-limits-too-high-and-too-low.md). The application does have as many requests as its operator allowed.
 
-**Cost.** A server whose handlers outlast two timeouts can have more than `max_in_flight` requests. With 0.4.0 that took one timeout. The brief promises service below the cap, and says nothing of this setting.
+**Cost.** A sick server that recovers may have its old requests beside a full `max_in_flight`.
 
 **Test.** `tests/faults/test_places_at_sick_servers.py`.

@@ -360,11 +360,9 @@ void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
     std::shared_ptr<Service> service;  // whose pool the lease needs
     Pool::Lease lease;
   };
-  // Its server may still be working on it. One that gets no more requests must not keep them from the others,
-  // nor must a handler that is stuck for good.
-  auto review = [place = ticket_->take_place(), &context = context_, server = lease.application(),
-                 until = Clock::now() + context_.application_timeout]() mutable {
-    if (!context.servers_in_use.contains(server) || Clock::now() >= until) place.reset();
+  // Its server may still be working on it. One that gets no more requests must not keep them from the others.
+  auto review = [place = ticket_->take_place(), &context = context_, server = lease.application()]() mutable {
+    if (!context.servers_in_use.contains(server)) place.reset();
   };
   context_.abandoned.watch(
       stream,
