@@ -95,9 +95,10 @@ for each in records["link"]:
     links[each["id"], each["way"]] = each
     if each["way"] == "down":
         each["source"] = ipaddress.ip_address(each["source"]).packed.hex()
-        # Node reports an end when data and a reset come together, so the wire decides.
-        if each["ending"] == "end" and (each["source"], each["port"]) in resets - fins:
-            each["ending"] = "a reset that Node took for an end"
+    opener = each["source"] if each["way"] == "down" else ipaddress.ip_address(each["gateway"]).packed.hex()
+    # Node reports an end when data and a reset come together, so the wire decides.
+    if each["ending"] == "end" and (opener, each["port"]) in resets - fins:
+        each["ending"] = "a reset that Node took for an end"
     counts[f"links' {each['way']} streams that ended with {each['ending']}" + " before any byte" * (not each["length"])] += 1
     check("a link's bytes changed", each["digest"] == answer_for(each["way"] + each["id"], each["length"]), each)
     check("a link's cut passed as whole", each["ending"] != "end" or each["length"] == each["size"], each)

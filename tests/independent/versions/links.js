@@ -35,10 +35,10 @@ async function read(socket, count) {
 }
 
 async function serve(socket) {
-  const gateway = socket.remoteAddress.replace('::ffff:', '');
+  const gateway = socket.remoteAddress.replace('::ffff:', ''), port = socket.remotePort;
   const header = await read(socket, PROXY_HEADER_BYTES), ends = await read(socket, header.readUInt16BE(14));
   const id = String(await read(socket, ID_BYTES));
-  receive(socket, {id, way: 'up', gateway, source: ends.toString('hex', 0, header[13] == 0x21 ? 16 : 4)});
+  receive(socket, {id, way: 'up', gateway, port, source: ends.toString('hex', 0, header[13] == 0x21 ? 16 : 4)});
   await send(socket, `down${id}`);
 }
 

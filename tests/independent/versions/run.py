@@ -6,6 +6,7 @@ import random
 import shutil
 import signal
 import socket
+import struct
 import sys
 import time
 from pathlib import Path
@@ -71,29 +72,44 @@ def start():
 
 
 def note_end_of_link(family, frame):
-    protocol, client, tcp = (frame[23], frame[30:34], frame[34:]) if family == 0x800 else (frame[20], frame[38:54], frame[54:])
-    if protocol == 6 and tcp[:2] == bytes([0, 25]) and tcp[13] & (FIN | RST):
-        log("fin" if tcp[13] & FIN else "rst", source=client.hex(), port=int.from_bytes(tcp[2:4], "big"))
+    """Notes a FIN or reset on its way to a link's reader, by the address and port that opened that connection."""
+    protocol, addresses, tcp = (frame[23], frame[26:34], frame[34:]) if family == 0x800 else (frame[20], frame[22:54], frame[54:])
+    if family not in (0x800, 0x86dd) or protocol != 6 or not tcp[13] & (FIN | RST):
+        return
+    half, (from_port, to_port) = len(addresses) // 2, struct.unpack("!HH", tcp[:4])
+    if from_port == 25 or to_port == 8083:
+        source, port = (addresses[half:], to_port) if from_port == 25 else (addresses[:half], from_port)
+        log("fin" if tcp[13] & FIN else "rst", source=source.hex(), port=port)
+
+
+def frames_reaching(host, device):
+    with inside(host):
+        wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+        wire.bind((device, 3))
+    wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
+    while True:
+        frame, (_, family, direction, *_) = wire.recvfrom(2000)
+        if direction != socket.PACKET_OUTGOING:
+            yield family, frame
+
+
+def tap_application(origin):
+    for family, frame in frames_reaching(f"app-{origin}", "back"):
+        note_end_of_link(family, frame)
 
 
 def tap():
     """Scans what reaches the clients, but for TCP's numbers and ciphertext."""
-    with inside("client"):
-        wire = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
-    wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
-    wire.bind(("eth0", 3))
     hidden = [socket.inet_pton(socket.AF_INET6 if ":" in each else socket.AF_INET, each) for each in mesh.hidden]
-    while True:
-        frame, (_, family, direction, *_) = wire.recvfrom(2000)
-        if direction != socket.PACKET_OUTGOING:
-            tap.frames += 1
-            note_end_of_link(family, frame)
-            if family == 0x800 and frame[23] == 6:
-                frame = frame[26:34] + frame[14 + int.from_bytes(frame[16:18], "big"):]
-            elif family == 0x86dd and frame[20] == 6:
-                frame = frame[14:54] + frame[54 + int.from_bytes(frame[18:20], "big"):]
-            if any(address in frame for address in hidden):
-                log("leak", frame=frame.hex())
+    for family, frame in frames_reaching("client", "eth0"):
+        tap.frames += 1
+        note_end_of_link(family, frame)
+        if family == 0x800 and frame[23] == 6:
+            frame = frame[26:34] + frame[14 + int.from_bytes(frame[16:18], "big"):]
+        elif family == 0x86dd and frame[20] == 6:
+            frame = frame[14:54] + frame[54 + int.from_bytes(frame[18:20], "big"):]
+        if any(address in frame for address in hidden):
+            log("leak", frame=frame.hex())
 
 
 @contextlib.contextmanager
@@ -255,6 +271,8 @@ client = spawn("client", f"node {HERE}/client.js {rate} {seconds}", "client")
 spawn("calls", f"{sys.executable} {HERE}/calls.py {int(rate) // 20} {seconds}", "client")
 spawn("links", f"node {HERE}/links.js open {int(seconds) - 10}", "client")
 background(tap)
+for each in "abc":
+    background(tap_application, each)
 background(upkeep)
 time.sleep(8)
 together(trouble, ["sites", "controllers"] if faults == "nodes" else "ab")
