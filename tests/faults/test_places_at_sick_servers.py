@@ -6,6 +6,7 @@ import pytest
 
 from rig.client import tally
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import paced, require, together, until
 
 SETTINGS = '[gateway]\napplication_timeout_s = 3\n[gateway.service.payments]\nmax_in_flight = 8\nhealth_path = "/health"\n'

@@ -84,7 +84,7 @@ def test_no_passthrough_link_is_refused_just_as_its_origin_fills():
     mesh.up()
     time.sleep(5)
     links = [mesh.client() for _ in range(16)]
-    served = sum(link.ask_once().status == 200 for link in links)
+    served = sum(link.ask().status == 200 for link in links)
     with excused_if(served >= 8):
         assert served == 16
 
