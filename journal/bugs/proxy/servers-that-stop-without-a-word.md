@@ -8,7 +8,7 @@
 | Hypercorn | Closes idle connections without GOAWAY, so a request can cross that | 1 of 1,200 and 3 of 600, in a stop each. None had run |
 | Jetty 9.4 | Sends GOAWAY, and closes 3 ms later | None of 1,200 in one stop. A tester had seen 6 |
 | grpcio | Answers `CANCELLED` for calls that it has accepted and not begun, which is stored | 4 of 1,600, by a tester, and 1 of 600 |
-| Tomcat 10.1 | Answers 404 while it removes its application, which is stored | 1 and 0 of 600, in a stop each |
+| Tomcat 10.1 | Answers 404 while it removes its application, which is stored | 1 of 600 in one stop. Four of five stops stranded a payment |
 
 **Why it stays.** Each sends the same bytes as a server that ran the request and then died or cancelled it.
 Tomcat's 404 and grpcio's `CANCELLED` are whole responses on a stream that the server has accepted. To free their keys would run a payment twice if its handler gave that status after charging.
