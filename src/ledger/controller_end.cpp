@@ -32,6 +32,19 @@ std::uint64_t least_version_of(const store::Store& store) {
   return version_at(store.first_term().value);
 }
 
+/// As PlacementInputs::replaced_ms. A roster of 0.4.0 records no check. If its version has been raised past
+/// the founding, it already outranks any that was missed, so there is nothing left to wait for.
+std::uint64_t replacement_of(const store::Epoch& epoch, const Roster& roster) {
+  const bool is_past = roster.checked_start() == 0 && roster.version() > version_at(epoch.founded_ms);
+  return epoch.replaces_another() && !is_past ? epoch.founded_ms : 0;
+}
+
+void require_next(const Placement& placement, const Roster& roster) {
+  if (placement.next) return;
+  throw InputError("the ledger {}: {}", roster.histories().empty() ? "has not begun" : "is waiting",
+                   placement.obstacle);
+}
+
 http::Json fields_of(const http::Request& request) {
   return request.body.empty() ? http::Json::object() : request.json();
 }
@@ -65,7 +78,11 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
 }
 
 void ControllerEnd::receive(const mesh::Peer& from, const Envelope& envelope) {
-  if (envelope.kind == Kind::reaches) note_ledgers(parse<Reaches>(envelope.body).value_or(Reaches()));
+  if (const auto kept = envelope.kind == Kind::reaches ? parse<Reaches>(envelope.body) : std::nullopt) {
+    note_ledgers(*kept);
+    kept_since_ms_[from.id] = kept->kept_since_ms();
+    last_inputs_.clear();
+  }
   if (envelope.kind != Kind::health) return;
   if (auto health = parse<Health>(envelope.body)) heard_[from.id] = {std::move(*health), Clock::now()};
 }
@@ -138,7 +155,13 @@ PlacementInputs ControllerEnd::inputs() const {
       .new_ledger = secret_number() | 1,
       .absences = absences_.absences(),
       .least_version = has_lost_rosters_ ? least_version_of(store_) : 0,
-      .replaced_ms = store_.epoch().replaces_another() ? store_.epoch().founded_ms : 0};
+      .replaced_ms = replacement_of(store_.epoch(), station_.roster()),
+      .resumed_ms = store_.epoch().resumed_ms};
+  for (const config::Member* site : node_.config().members()) {
+    if (site->role != config::Role::site) continue;
+    const auto kept = kept_since_ms_.find(site->id);
+    inputs.sites[site->name] = kept == kept_since_ms_.end() ? std::nullopt : std::optional(kept->second);
+  }
   for (const auto& [ledger, reach] : ledgers_) {
     if (is_recent(reach, node_.config().ledger.retention)) inputs.ledgers.insert(ledger);
   }
@@ -180,12 +203,12 @@ void ControllerEnd::retire(const http::Request& request, bool retired, const htt
   change.retirements[name] = retired;
   change.force = retired && fields.value("force", false);
   Placement placement = place_ranges(station_.roster(), change);
-  if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
-  if (retired && !change.force && placement.stuck_ranges > 0) {
+  if (retired && !change.force && placement.stuck_ranges > 0 && !station_.roster().histories().empty()) {
     throw InputError(
         "{}. Retiring {} now needs force, and a retry with such a key would then run a second time",
         placement.obstacle, name);
   }
+  require_next(placement, station_.roster());
   spdlog::warn("{} {} {} in the ledger", request.user, retired ? "retires" : "reinstates", name);
   commit(std::move(placement), respond);
 }
@@ -221,7 +244,7 @@ void ControllerEnd::force_keys(const http::Request& request, const http::Respond
                        fields_of(request).value("service", ""));
   change.key_record = forced.record;
   Placement placement = place_ranges(station_.roster(), change);
-  if (!placement.next) throw InputError("the ledger has not begun: {}", placement.obstacle);
+  require_next(placement, station_.roster());
   spdlog::warn("{} gives up the keys of {}", request.user, forced.given_up);
   commit(std::move(placement), [this, respond, given_up = forced.given_up](const Response& response) {
     if (response.status != 200) return respond(response);

@@ -40,6 +40,7 @@ class ControllerEnd {
   std::map<NodeId, Heard> heard_;
   std::map<std::uint64_t, Reach> ledgers_;  ///< The latest word of each that keepers know.
   std::map<std::uint64_t, std::map<NodeId, TermNumber>> last_terms_;  ///< By ledger.
+  std::map<NodeId, std::uint64_t> kept_since_ms_;                     ///< By keeper.
   Station station_;
   const Instant started_ = Clock::now();
   Instant committed_;

@@ -26,6 +26,14 @@ def test_a_second_accounts_equal_key_is_found_when_the_firsts_has_gone():
     assert served(mesh, 1).ask(key="order", headers={"Account": "m2"}).label == "200 replay"
 
 
+@pytest.mark.parametrize("lines", ["", HOSTS], ids=["default", "listed"])
+def test_a_second_account_that_has_paid_is_not_told_to_use_a_new_key(lines):
+    mesh = Mesh(services=[Service(), Service("pages", address=SECOND, lines=lines)], extra=ACCOUNTS).up()
+    clients = [served(mesh, 0), served(mesh, 1)]
+    labels = [client.ask(key="order", headers={"Account": name}, body=name.encode()).label for client in clients for name in ("m1", "m2")]
+    assert labels == ["200", "200", "200 replay", "200 replay"]
+
+
 @pytest.mark.open_bug("two merchants may derive the same key, so it does not show that they are one")
 def test_a_derived_uuid_is_known_under_a_wholly_renamed_certificate():
     mesh, key = with_client_certificates().up(), "1dff658a-c5d0-53ad-8ba1-403baa8c14d8"

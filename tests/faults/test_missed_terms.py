@@ -2,7 +2,7 @@
 import time
 
 import pytest
-from test_old_disks import await_answers, cut_power, pay_new, restore, snapshot
+from test_old_disks import await_answers, cut_power, pay_new, restore, says, snapshot, two_sites
 
 from rig.client import tally
 from rig.mesh import Mesh
@@ -59,3 +59,28 @@ def test_a_gateway_that_has_lost_its_roster_does_not_vouch_for_a_refounded_store
     require(until(lambda: mesh.ctl("rules resume") and mesh.ask(timeout=2).status == 200, 40), "the service did not start")
     runs = retry(mesh, keys)
     assert runs == {1}
+
+
+@pytest.mark.parametrize("old, site", [("c-1", "down"), ("c-1", "blank"), ("c1", "down")])
+def test_no_key_runs_again_when_no_site_that_is_up_knows_of_the_last_voters(old, site):
+    mesh = two_sites(origins={name: [f"{name}1"] for name in ("ab" if old == "c-1" else "abc")}).up()
+    mesh.kill("s2")
+    snapshot(mesh, old)  # no older than what s2 knows of it
+    keys = pay_at_a1_after_b1_served_alone(mesh)
+    cut_power(mesh, *{"a1", "c-1", "s1", old})
+    restore()
+    if site == "blank":
+        sh("rm -r state-s1")
+        mesh.start("s1")
+    if old == "c1":
+        sh("rm -r state-c-1")
+    mesh.start(*{"b1", "c-1", "s2", old})
+    if old == "c1":
+        mesh.found_again()
+        require(until(lambda: mesh.ctl("rules resume") and mesh.ask(timeout=2).status == 200, 40), "the service did not start")
+    await_answers(mesh)
+    assert not until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 5)
+    assert says(mesh, "known only to a1")
+    assert "needs force" in mesh.ctl("ledger retire a").text
+    mesh.start("a1", *["s1"] * (site == "down"))
+    assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8} and mesh.ask(key="new").status == 200, 40)

@@ -4,13 +4,10 @@ from test_missed_terms import await_keys
 from test_old_disks import cut_power
 from test_rolling_upgrade import NEW, MixedMesh
 
-from rig.open_bug import excused_if
 from rig.shell import require, until
 
-NEVER_CHECKED = pytest.mark.open_bug("a roster of 0.4.0 does not say that every gateway was heard after the founding")
 
-
-@pytest.mark.parametrize("store", ["first", pytest.param("refounded", marks=NEVER_CHECKED)])
+@pytest.mark.parametrize("store", ["first", "refounded"])
 def test_one_of_two_origins_takes_keys_after_its_controller_reboots_into_this_release(store):
     mesh = MixedMesh({"a": ["a1"], "b": ["b1"]}).up()
     if store == "refounded":
@@ -25,5 +22,4 @@ def test_one_of_two_origins_takes_keys_after_its_controller_reboots_into_this_re
     cut_power(mesh, "c-1")
     mesh.start("c-1")
     is_served = until(lambda: mesh.ask(key="new", timeout=3).status == 200, 35)
-    with excused_if(mesh.ask(key="new").label == "503 ledger_unavailable"):
-        assert is_served
+    assert is_served

@@ -5,14 +5,11 @@ import pytest
 from test_edited_services import SHORT
 
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import now, until
-
-RENEWS_ITSELF = pytest.mark.open_bug("`resolve` takes an earlier mark for a sign that the ended use was still taking keys")
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("later_keys", [0, pytest.param(3, marks=RENEWS_ITSELF)])
+@pytest.mark.parametrize("later_keys", [0, 3])
 def test_resolving_keys_from_after_an_edit_does_not_keep_its_former_lines_needed(later_keys):
     mesh, account = Mesh(extra=SHORT).up(), {"Account": "m1"}
     mesh.lose(["order-0"], headers=account)
@@ -30,5 +27,5 @@ def test_resolving_keys_from_after_an_edit_does_not_keep_its_former_lines_needed
     mesh.extra = with_accounts
     mesh.init()
     is_reloaded = until(lambda: mesh.try_reload("a1").code == 0, 30, 3)
-    with excused_if(mesh.ask(key="new", headers=account).status == 200):
-        assert is_reloaded
+    assert mesh.ask(key="new", headers=account).status == 200
+    assert is_reloaded

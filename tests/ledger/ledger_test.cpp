@@ -150,7 +150,8 @@ class Mesh {
         : node(config::Role::gateway, directories),
           ledger(
               node, [](const http::Response& response) { return response.body; },
-              [](const std::string&) { return 200; }) {}
+              [](const std::string& answer) { return answer == "go on" ? 307 : 200; },
+              [](const std::string&, const Destination&) { return Redirect{true}; }) {}
     node::Node node;
     Ledger ledger;
   };
@@ -192,6 +193,20 @@ TEST(Ledger, TellsARepeatAtAnotherOriginWhatBecameOfTheFirst) {
   EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::mismatch);
   other.account = "someone else";
   EXPECT_EQ(mesh.claim(4, other).verdict, Verdict::proceed);
+}
+
+TEST(Ledger, AFollowerRunsOnlyOnceTheRecordsOfItsChainAreStored) {
+  Mesh mesh(1, 1);
+  carry_out(mesh, 0, "k", "go on");
+  const Keyring keyring = Keyring::load(mesh.directories(0).config / "ledger.key");
+  KeyedRequest follower = mesh.payment("k");
+  follower.target = "/next";
+  const Decision decision = mesh.claim(0, follower);
+  ASSERT_EQ(decision.verdict, Verdict::proceed);
+  const Key way_back = keyring.way_back_from(keyring.key_after_redirect(keyring.key_of(follower)));
+  EXPECT_TRUE(std::ranges::any_of(fs::directory_iterator(mesh.disk(0) / "store"), [&](const auto& file) {
+    return read_file(file.path()).find(as_text(way_back)) != std::string::npos;
+  }));
 }
 
 TEST(Ledger, StatusSaysWhenAVoterCannotVote) {

@@ -45,7 +45,9 @@ class Placing {
                                                 .force = force,
                                                 .expired = expired,
                                                 .ledgers = ledgers,
-                                                .absences = absences.absences()});
+                                                .absences = absences.absences(),
+                                                .resumed_ms = resumed_ms,
+                                                .sites = sites});
     roster = placement.next.value_or(roster);
     return placement;
   }
@@ -76,6 +78,8 @@ class Placing {
   RangeSet expired;
   std::set<std::uint64_t> ledgers;
   AbsenceClock absences;
+  std::uint64_t resumed_ms = 1;
+  std::map<std::string, std::optional<std::uint64_t>> sites{{"s1", 1}, {"s2", 1}};
 
  private:
   std::uint64_t runs_ = 0;
@@ -95,6 +99,23 @@ TEST(Seats, IgnoreTheOrderOfTheFile) {
   std::ranges::reverse(placing.file.origins);
   std::ranges::reverse(placing.file.origins[0].gateways);
   EXPECT_FALSE(placing.step().next);
+}
+
+TEST(Placement, APowerCutStopsKeysOnlyWhileBothAGatewayAndASiteAreAway) {
+  for (const int origins : {2, 3}) {
+    for (const bool lacks_gateway : {false, true}) {
+      Placing placing(origins, 1);
+      if (lacks_gateway) placing.healths.erase({0});
+      EXPECT_EQ(placing.settle(), "");
+      for (const auto& [node, health] : placing.healths) placing.start(node.value);
+      ++placing.resumed_ms;
+      placing.sites["s1"].reset();
+      EXPECT_EQ(placing.settle(),
+                lacks_gateway ? "some keys may be known only to g0; and s1 may know of later voters" : "");
+      placing.sites["s1"] = 1;
+      EXPECT_EQ(placing.settle(), "");
+    }
+  }
 }
 
 TEST(Placement, AGatewayThatLeavesMovesOnlyItsOwnRanges) {

@@ -6,8 +6,8 @@
 
 **Fix.** It is renewed when the follower wins its claim too. If the follower is then declined, that copy is freed, or a client that meets a limiter often would fill the key's 32 places.
 
-**Left.** The claim does not wait for the copy to be stored. A gateway that dies in that millisecond, after the application has the request, leaves the old gap.
+At first the request did not wait for that copy, so a gateway that died at once left the old gap. It now waits until a quorum has it.
 
-**Cost.** One more small update for each redirect that a request has followed.
+**Cost.** One more small update for each redirect that a request has followed, and one more round trip for that request.
 
-**Tests.** In tests/faults: `kept_for_a_whole_retention`, whose key `cut` is this case, and `declined_many_times`.
+**Tests.** `AFollowerRunsOnlyOnce`. In tests/faults: `kept_for_a_whole_retention`, whose key `cut` is this case, and `declined_many_times`.

@@ -325,21 +325,50 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
   const bool is_withdrawn = claim.holds && claim.holds->is_withdrawn;
   if (claim.attempt.request != Request::look && !is_withdrawn) ++verdicts_[static_cast<size_t>(verdict)];
   if (verdict == Verdict::proceed) claim_time_ += Clock::now() - claim.start;
+  std::vector<Attempt> records;
   if (finding.won) {
     finding.won->use_mark = &claim.edition->mark;
-    // Only they lead to this key, so they must not expire before its claim, nor before its outcome.
-    finding.won->records = claim.redirects;
-    for (Attempt& redirect : finding.won->records) {
-      redirect.number += 2 * finding.won->attempt.number;  // unlike the copies of an earlier follower
-      owner_.settle({redirect}, State::done);
-    }
-    flush_.request();
+    finding.won->records = records = records_of_chain(claim.redirects, finding.won->attempt);
   }
   Decision decision{.verdict = verdict, .rivals = claim.rivals, .follows_redirect = !claim.redirects.empty()};
   if (finding.won) decision.claim.emplace(weak_from_this(), std::move(*finding.won));
   if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
   if (verdict == Verdict::run_elsewhere) decision.origin = name_of(leading_attempt(finding.rivals)->origin);
-  claim.on_decision(std::move(decision));
+  if (records.empty()) return claim.on_decision(std::move(decision));
+  decide_once_stored(records, std::move(decision), claim.on_decision);
+}
+
+// Only the redirects lead to the follower's key, so they must not expire before its claim or its outcome.
+std::vector<Attempt> Claimant::records_of_chain(std::vector<Attempt> redirects, const Attempt& follower) {
+  if (redirects.empty()) return {};
+  // The numbers are unlike those of an earlier follower's copies.
+  for (Attempt& redirect : redirects) redirect.number += 2 * follower.number;
+  Attempt way_back = new_record(keyring_.way_back_from(follower.key));
+  way_back.set_binding(as_text(redirects.front().key));
+  redirects.push_back(way_back);
+  return redirects;
+}
+
+void Claimant::decide_once_stored(const std::vector<Attempt>& records, Decision decision,
+                                  std::function<void(Decision)> on_decision) {
+  struct Progress {
+    size_t left;
+    Decision decision;
+    std::function<void(Decision)> on_decision;
+  };
+  const auto progress =
+      std::make_shared<Progress>(records.size(), std::move(decision), std::move(on_decision));
+  const auto on_read = [progress](const Finding& read) {
+    if (!read.is_stored) progress->decision = {Verdict::unavailable};
+    if (--progress->left == 0) progress->on_decision(std::move(progress->decision));
+  };
+  for (const Attempt& record : records) {
+    owner_.settle({record}, State::done);
+    Attempt sought = record;
+    sought.state = State::done;
+    owner_.read_back(sought, on_read, Clock::now(), true);
+  }
+  flush_.request();
 }
 
 void Claimant::look_up(const Key& key, Owner::OnFinding on_finding) {

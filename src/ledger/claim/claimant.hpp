@@ -106,6 +106,9 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void look_for_follower(Case claim, Attempts rivals, std::optional<int> status);
   void follow_redirect(Case claim, const Attempts& rivals);
   void repeat(Case claim, Finding finding);
+  std::vector<Attempt> records_of_chain(std::vector<Attempt> redirects, const Attempt& follower);
+  void decide_once_stored(const std::vector<Attempt>& records, Decision decision,
+                          std::function<void(Decision)> on_decision);
   void conclude(const Case& claim, Verdict verdict, Finding finding);
   void seek_evidence(const KeyedRequest& request);
   [[nodiscard]] bool reaches_most_seats() const;

@@ -81,6 +81,10 @@ Key Keyring::key_after_redirect(const Key& key) const {
   return hash({"redirect", as_text(key)});
 }
 
+Key Keyring::way_back_from(const Key& key) const {
+  return hash({"way back", as_text(key)});
+}
+
 Key Keyring::footprint_of(std::string_view binding) const {
   return hash({"footprint", binding.substr(0, kContentBytes)});
 }

@@ -26,6 +26,8 @@ class Keyring {
   [[nodiscard]] Key key_of(const KeyedRequest& request) const;
   /// Where the request that follows a redirect is stored, since the redirect holds the key itself.
   [[nodiscard]] Key key_after_redirect(const Key& key) const;
+  /// Where a record names the first step of the chain that leads to this key. A hash cannot be walked back.
+  [[nodiscard]] Key way_back_from(const Key& key) const;
   /// See footprint.hpp.
   [[nodiscard]] Key footprint_of(std::string_view binding) const;
   /// Identifies the request's content, and apart from that its credential.

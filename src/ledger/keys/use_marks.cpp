@@ -9,14 +9,26 @@ constexpr Duration kLookPeriod = 1s;
 /// Ages are rounded, and come from different clocks.
 constexpr Duration kAgeSlack = 5s;
 
-void mark_if_used(Claimant& claimant, const KeyRecord::Entry& entry, Duration age,
+/// An operator's mark stands beside the owners', since it accounts only for attempts that an operator made.
+constexpr std::uint64_t kOperatorsMark = kSuccessorStep + 1;
+
+bool may_have_stored(const Attempt& attempt, Duration unused, const Attempts& marks) {
+  for (const Attempt& mark : marks) {
+    if (mark.number != kOperatorsMark || attempt.is_supplied())
+      unused = std::min<Duration>(unused, mark.time_s * 1s);
+  }
+  return unused <= attempt.time_s * 1s + kAgeSlack;
+}
+
+void mark_if_used(Claimant& claimant, const KeyRecord::Entry& entry, const std::vector<Attempt>& attempts,
                   const std::function<void(bool)>& on_done) {
-  const Attempt mark = mark_of(claimant.keyring(), digest_of(entry.use()));
+  Attempt mark = mark_of(claimant.keyring(), digest_of(entry.use()));
+  mark.number = kOperatorsMark;
   claimant.look_up(
-      mark.key, [&claimant, mark, age, unused = entry.unused_s() * 1s, on_done](const Finding& found) {
-        const Attempt* earlier = leading_attempt(found.rivals);
-        const Duration idle = earlier != nullptr ? std::min<Duration>(unused, earlier->time_s * 1s) : unused;
-        if (!found.majority_heard || idle > age + kAgeSlack) return on_done(found.majority_heard);
+      mark.key, [&claimant, mark, attempts, unused = entry.unused_s() * 1s, on_done](const Finding& found) {
+        const bool is_used = std::ranges::any_of(
+            attempts, [&](const Attempt& one) { return may_have_stored(one, unused, found.rivals); });
+        if (!found.majority_heard || !is_used) return on_done(found.majority_heard);
         claimant.settle({mark}, mark.state);
         claimant.owner().read_back(
             mark, [on_done](const Finding& read) { on_done(read.is_stored); }, Clock::now());
@@ -30,7 +42,8 @@ Attempt mark_of(const Keyring& keyring, std::uint64_t use) {
       .key = keyring.key_of({.key = std::to_string(use)}), .number = kSuccessorStep, .state = State::done};
 }
 
-void mark_ended_uses(Claimant& claimant, Duration age, const std::function<void(bool)>& on_done) {
+void mark_ended_uses(Claimant& claimant, const std::vector<Attempt>& attempts,
+                     const std::function<void(bool)>& on_done) {
   struct Progress {
     size_t left = 1;
     bool are_stored = true;
@@ -44,7 +57,7 @@ void mark_ended_uses(Claimant& claimant, Duration age, const std::function<void(
   for (const KeyRecord::Entry& entry : claimant.editions().record().entries()) {
     if (entry.unused_s() == 0 && is_among(entry.use(), present)) continue;
     ++progress->left;
-    mark_if_used(claimant, entry, age, gather);
+    mark_if_used(claimant, entry, attempts, gather);
   }
   gather(true);
 }

@@ -18,9 +18,10 @@ class Keyring;
 /// For the use with that digest_of().
 Attempt mark_of(const Keyring& keyring, std::uint64_t use);
 
-/// Marks each ended use that may have stored an attempt of that age. Calls back once, with whether a quorum
+/// Marks each ended use that may have stored one of these attempts. Calls back once, with whether a quorum
 /// has all those marks.
-void mark_ended_uses(Claimant& claimant, Duration age, const std::function<void(bool)>& on_done);
+void mark_ended_uses(Claimant& claimant, const std::vector<Attempt>& attempts,
+                     const std::function<void(bool)>& on_done);
 
 /// Tells the controllers which ageing uses may have a mark.
 class MarkWatch {

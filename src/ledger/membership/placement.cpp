@@ -37,7 +37,11 @@ class Placer {
     const Layout layout(current_);
     const bool is_first = current_.histories().empty();
     const bool lacks_past = take_predecessors() || (is_first && have_most_imports_failed(seats));
-    if (!is_first && current_.checked_for() < inputs_.replaced_ms) {
+    for (const auto& [site, kept_since_ms] : inputs_.sites) {
+      if (!kept_since_ms || *kept_since_ms > current_.checked_keepers()) unsure_sites_.insert(site);
+    }
+    const bool may_be_old = current_.checked_start() != inputs_.resumed_ms && !unsure_sites_.empty();
+    if (!is_first && (is_replaced() || may_be_old)) {
       look_for_missed_terms(Seats(current_));
       look_for_missed_terms(Seats(with_nodes_of(inputs_.wish, current_)));
     }
@@ -59,6 +63,7 @@ class Placer {
     if (may_lack_terms_ && result_.stuck_ranges > 0) return std::move(result_);
 
     next_.set_checked_for(std::max(current_.checked_for(), inputs_.replaced_ms));
+    if (result_.stuck_ranges == 0) note_check();
     set_histories(next_, histories);
     name_former_voters();
     name_returns();
@@ -135,8 +140,10 @@ class Placer {
     return std::cmp_greater_equal(std::ranges::count_if(voters_, has_failed), seats.majority());
   }
 
-  /// A claim in a later term is known, with its roster, to nodes in a majority of seats. The controllers'
-  /// seat does not count, since their disks are what was lost.
+  [[nodiscard]] bool is_replaced() const { return current_.checked_for() < inputs_.replaced_ms; }
+
+  /// A claim in a later term is known, with its roster, to nodes in a majority of seats, and that term to its
+  /// client's site. The controllers' seat does not count, since their disks are what may have been lost.
   void look_for_missed_terms(const Seats& seats) {
     const auto is_gateway = [&](NodeId node) {
       const auto lists = [node](const Roster& roster) {
@@ -144,15 +151,28 @@ class Placer {
       };
       return !lists(current_) && !lists(inputs_.wish);
     };
+    std::set<NodeId> absent = seats.nodes();
+    std::erase_if(absent, [&](NodeId node) { return !is_gateway(node) || voters_.contains(node); });
+    // Without a site's word any disk may be old, but a power cut with one site down must not stop payments.
+    const bool doubts_restarts = is_replaced() || !absent.empty();
+    const Layout layout(current_);
     const auto cannot_tell = [&](NodeId node) {
-      return !is_gateway(node) || !voters_.contains(node) ||
-             voters_[node].health->ledger() != current_.ledger();
+      if (!is_gateway(node) || absent.contains(node)) return true;
+      const Health& health = *voters_[node].health;
+      if (health.ledger() != current_.ledger()) return true;
+      const bool was_blank = health.runs_size() == 1;
+      return !unsure_sites_.empty() && (doubts_restarts || was_blank) &&
+             layout.ranges_of({node, health.run()}).none();
     };
     if (seats.place(0, cannot_tell).size() < seats.majority()) return;
     may_lack_terms_ = true;
-    for (const NodeId node : seats.nodes()) {
-      if (is_gateway(node) && !voters_.contains(node)) may_have_terms_.insert(node);
-    }
+    may_have_terms_.merge(absent);
+  }
+
+  void note_check() {
+    next_.set_checked_start(inputs_.resumed_ms);
+    for (const auto& [site, kept_since_ms] : inputs_.sites)
+      next_.set_checked_keepers(std::max(next_.checked_keepers(), kept_since_ms.value_or(0)));
   }
 
   /// The same nodes with a past that none of them knows.
@@ -218,8 +238,9 @@ class Placer {
     }
     History extended = history;
     extended.terms.push_back(wanted);
-    const bool may_be_known = !may_lack_terms_ && extended.past_is_known_to(witnesses) &&
-                              !has_lost_a_quorum(history, witnesses, Loss::certain);
+    const bool has_past =
+        extended.past_is_known_to(witnesses) && !has_lost_a_quorum(history, witnesses, Loss::certain);
+    const bool may_be_known = has_past && !may_lack_terms_;
     const bool is_known = may_be_known && !has_lost_a_quorum(history, witnesses, Loss::possible);
     const bool differs = wanted.members != history.open().members || wanted.quorum != history.open().quorum;
     if (has_quorum && is_known) {
@@ -233,7 +254,7 @@ class Placer {
     } else if (!history.decides(witnesses)) {
       ++result_.stuck_ranges;
       result_.lost[range] = has_quorum && unheard.empty();
-      is_loss_certain_ |= result_.lost[range] && !may_be_known;
+      is_loss_certain_ |= result_.lost[range] && !(result_.has_unchecked_disks ? has_past : may_be_known);
       awaited_.merge(unheard);
     }
     result_.moving_ranges += history.terms.size() > 1 ? 1 : 0;
@@ -273,6 +294,10 @@ class Placer {
     } else {
       result_.obstacle = awaited;
     }
+    std::set<std::string> silent = may_lack_terms_ ? unsure_sites_ : std::set<std::string>();
+    std::erase_if(silent, [this](const std::string& site) { return inputs_.sites.at(site).has_value(); });
+    if (!silent.empty())
+      result_.obstacle += fmt::format("; and {} may know of later voters", fmt::join(silent, " and "));
   }
 
   [[nodiscard]] std::string describe_unchecked() const {
@@ -327,7 +352,8 @@ class Placer {
   std::uint64_t last_version_;
   std::map<NodeId, Voter> voters_;
   std::set<NodeId> awaited_;
-  std::set<NodeId> may_have_terms_;  ///< Absent nodes that may know of terms which the roster lacks.
+  std::set<NodeId> may_have_terms_;     ///< Absent nodes that may know of terms which the roster lacks.
+  std::set<std::string> unsure_sites_;  ///< They are unheard, or may have forgotten a term.
   bool may_lack_terms_ = false;
   bool is_loss_certain_ = false;
   Roster next_;

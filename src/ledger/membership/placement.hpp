@@ -49,6 +49,9 @@ struct PlacementInputs {
   /// The store's founding if it replaces another, whose last rosters it may lack. Otherwise 0.
   std::uint64_t replaced_ms = 0;
   std::map<NodeId, TermNumber> last_terms;  ///< That each voter has known of, by the keepers' word.
+  std::uint64_t resumed_ms = 0;  ///< When the store last started from a disk, which may have been old.
+  /// Every site by name, with the Reaches.kept_since_ms of those that have been heard.
+  std::map<std::string, std::optional<std::uint64_t>> sites;
 };
 
 Placement place_ranges(const Roster& current, const PlacementInputs& inputs);

@@ -171,7 +171,7 @@ std::optional<Key> key_before(Key key) {
   return std::nullopt;
 }
 
-/// The changes are in the order of their keys. Only a key's note tells its first step.
+/// The changes are in the order of their keys. Only its note tells the first step of a key from 0.4.0.
 void change_with_first_steps(GatewayEnd& gateway, std::vector<KeyChange> changes, size_t next,
                              const std::function<void(const ChangeFailures&)>& on_done) {
   if (next == changes.size() || changes[next].resolution.state == State::released)

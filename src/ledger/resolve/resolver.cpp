@@ -55,6 +55,17 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
   /// A retry finds the key by way of its redirects or its footprint, so those start a new retention with it.
   void begin() {
     if (change_.resolution.state == State::released) return take_step();
+    const auto on_way_back = [this, self = shared_from_this()](const Finding& finding) {
+      if (!finding.majority_heard) return on_done_(key_, ChangeFailure{503, kNoMajority});
+      if (const Attempt* record = leading_attempt(finding.rivals))
+        change_.first_step = parse_key(record->binding());
+      renew_leads();
+    };
+    gateway_.claimant().look_up(gateway_.keyring().way_back_from(key_), on_way_back);
+  }
+
+ private:
+  void renew_leads() {
     std::set<Key> leads = steps_before(key_, change_.first_step.value_or(key_), gateway_.keyring());
     const Key footprints = gateway_.keyring().footprint_of(leading_attempt(change_.attempts)->binding());
     leads.insert(footprints);
@@ -72,7 +83,6 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
     });
   }
 
- private:
   void take_step() {
     Claimant& claimant = gateway_.claimant();
     if (steps_.empty()) return claimant.look_up(key_, std::bind_front(&Resolver::check, shared_from_this()));
@@ -125,12 +135,11 @@ void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
                     : gather(change.attempts.front().key, kNotStored);
     }
   };
-  std::optional<Duration> oldest;
+  std::vector<Attempt> renewed;
   for (const KeyChange& change : changes) {
-    if (change.resolution.state != State::released)
-      oldest = std::max<Duration>(oldest.value_or(0s), leading_attempt(change.attempts)->time_s * 1s);
+    if (change.resolution.state != State::released) renewed.push_back(*leading_attempt(change.attempts));
   }
-  oldest ? mark_ended_uses(gateway.claimant(), *oldest, begin) : begin(true);
+  renewed.empty() ? begin(true) : mark_ended_uses(gateway.claimant(), renewed, begin);
 }
 
 }  // namespace seawall::ledger

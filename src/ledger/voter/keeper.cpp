@@ -43,7 +43,10 @@ Keeper::Keeper(node::Node& node)
   const auto stored = parse<Reaches>(std::filesystem::exists(file_) ? read_file(file_) : "");
   if (!stored || stored->authority() != authority_) return;
   for (const Reach& reach : stored->reaches()) reaches_[reach.voter()] = reach;
-  if (!is_copy(file_, *stored)) return;
+  if (!is_copy(file_, *stored)) {
+    kept_since_ms_ = stored->kept_since_ms();
+    return;
+  }
   spdlog::warn("{} is a copy, so this node cannot vouch for the gateways' disks until it has heard from them",
                file_.string());
   for (auto& [voter, reach] : reaches_) {
@@ -70,10 +73,11 @@ void Keeper::receive(config::NodeId voter, std::string_view body) {
   const auto [kept, is_first] = reaches_.try_emplace(voter.value);
   if (kept->second.ledger() == reach->ledger())
     reach->set_last_term(std::max(reach->last_term(), kept->second.last_term()));
+  const bool has_new_term = reach->last_term() > kept->second.last_term();
   if (!is_first) keep_other_logs(*reach, std::move(kept->second));
   kept->second = std::move(*reach);
   has_news_ = true;
-  if (is_first || !owed_.empty()) save();
+  if (is_first || has_new_term || !owed_.empty()) save();
 }
 
 std::string Keeper::message() const {
@@ -83,6 +87,7 @@ std::string Keeper::message() const {
 Reaches Keeper::all() const {
   Reaches all;
   all.set_authority(authority_);
+  all.set_kept_since_ms(kept_since_ms_);
   all.set_unix_s(std::time(nullptr));
   for (const auto& [voter, reach] : reaches_) {
     if (node_.config().find_member(config::NodeId{voter}) != nullptr ||

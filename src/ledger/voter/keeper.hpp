@@ -17,8 +17,8 @@ class Keeper {
   explicit Keeper(node::Node& node);
   ~Keeper();
 
-  /// Takes the body of a Kind::reach. A voter's first, or one that wants a receipt, is stored at once, and
-  /// any other within a second.
+  /// Takes the body of a Kind::reach. A voter's first, one of a new term, or one that wants a receipt, is
+  /// stored at once, and any other within a second.
   void receive(config::NodeId voter, std::string_view body);
   [[nodiscard]] Reaches all() const;
   /// The same, wrapped.
@@ -30,6 +30,7 @@ class Keeper {
   node::Node& node_;
   Path file_;
   std::uint64_t authority_;
+  std::uint64_t kept_since_ms_ = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   std::map<std::uint32_t, Reach> reaches_;  ///< By voter.
   std::map<config::NodeId, std::uint64_t>
       owed_;           ///< The serials that want a receipt and are not being saved.
