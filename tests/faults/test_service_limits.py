@@ -36,7 +36,9 @@ def test_max_rps_bounds_every_second():
     time.sleep(2)
     answers = [time.sleep(0.02) or mesh.ask() for _ in range(40)]
     most = fullest_second(require(arrivals(mesh, "/pay"), "nothing was served"))
-    with excused_if(most == 11 and any(answer.status == 200 and answer.took > 0.1 for answer in answers)):
+    served = [answer for answer in answers if answer.status == 200]
+    prompt = [receipt for receipt, answer in zip(arrivals(mesh, "/pay")[-len(served):], served) if answer.took <= 0.1]
+    with excused_if(most == 11 and fullest_second(prompt) <= 10):
         assert most <= 10
 
 
