@@ -15,7 +15,12 @@ struct Trail {
   Digest host{};
   Digest name{};  ///< The certificate's first.
   Digest public_key{};
+  std::array<std::uint8_t, 2> service{};
 };
+
+auto short_name(std::string_view service) {
+  return std::bit_cast<decltype(Trail::service)>(static_cast<std::uint16_t>(stable_hash(service)));
+}
 
 Trail::Digest digest_of(const Keyring& keyring, std::string_view key, std::string_view part) {
   Trail::Digest digest;
@@ -30,22 +35,38 @@ Trail::Digest host_of(const Keyring& keyring, const KeyedRequest& request) {
 Trail trail_of(const Keyring& keyring, const KeyedRequest& request, const Key& claimed = {}) {
   const KeyHolder& holder = request.holders.front();
   return {claimed, host_of(keyring, request), digest_of(keyring, request.key, holder.name),
-          digest_of(keyring, request.key, holder.public_key.empty() ? holder.name : holder.public_key)};
+          digest_of(keyring, request.key, holder.public_key.empty() ? holder.name : holder.public_key),
+          short_name(request.service)};
+}
+
+/// Whether it is from a service that runs beside this one, and whose keys this one never seeks.
+bool is_a_strangers(const Trail& trail, const KeyEditions& editions, const KeyEditions::Edition* own) {
+  const auto has_left_it = [&](const KeyUse& use) {
+    return std::ranges::any_of(scopes_in(use), [&](const config::KeyScope& scope) {
+      return short_name(scope.service) == trail.service;
+    });
+  };
+  return own != nullptr && !has_left_it(own->use) &&
+         std::ranges::none_of(own->others, has_left_it, &OtherScopes::use) &&
+         std::ranges::any_of(editions.present_uses(), [&](const KeyUse& use) {
+           return has_left_it(use) && !share_a_scope(use, own->use);
+         });
 }
 
 using IsMeant = std::function<bool(const Trail&)>;
 
 // Under a name that the request still has, it has sought its own account's key already.
-IsMeant meant_by(Whose whose, const Keyring& keyring, const KeyedRequest& request) {
+IsMeant meant_by(Whose whose, Claimant& claimant, const KeyedRequest& request) {
+  const Keyring& keyring = claimant.keyring();
   if (whose == Whose::anyones)
     return [host = host_of(keyring, request)](const Trail& other) { return other.host == host; };
   std::set<Trail::Digest> names;
   for (const KeyHolder& holder : request.holders) names.insert(digest_of(keyring, request.key, holder.name));
-  return
-      [names, own = trail_of(keyring, request), is_unique = looks_random(request.key)](const Trail& other) {
-        return other.host == own.host && !names.contains(other.name) &&
-               (is_unique || other.public_key == own.public_key);
-      };
+  return [names, own = trail_of(keyring, request), is_unique = looks_random(request.key),
+          &editions = claimant.editions(), edition = claimant.editions().admit(request)](const Trail& other) {
+    return other.host == own.host && !names.contains(other.name) &&
+           (is_unique || other.public_key == own.public_key) && !is_a_strangers(other, editions, edition);
+  };
 }
 
 /// The keys that those footprints lead to, but for the request's own.
@@ -116,7 +137,7 @@ Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::ve
   Attempt footprint = claimant.new_record(keyring.footprint_of(keyring.binding_of(request)));
   footprint.set_binding(binding);
 
-  const IsMeant is_renamed = meant_by(Whose::former_names, keyring, request);
+  const IsMeant is_renamed = meant_by(Whose::former_names, claimant, request);
   const auto on_finding = [&claimant, keys = std::move(keys), is_renamed,
                            on_verdict = std::move(on_verdict)](const Finding& finding) {
     if (!finding.is_stored || !finding.majority_heard) return on_verdict(Verdict::unavailable);
@@ -130,8 +151,7 @@ Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::ve
 
 void seek_footprint(Claimant& claimant, Whose whose, const KeyedRequest& request, std::vector<Key> keys,
                     OnFootprints on_verdict) {
-  const auto on_finding = [&claimant, keys = std::move(keys),
-                           is_meant = meant_by(whose, claimant.keyring(), request),
+  const auto on_finding = [&claimant, keys = std::move(keys), is_meant = meant_by(whose, claimant, request),
                            on_verdict = std::move(on_verdict)](const Finding& finding) {
     if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
     refuse_if_held(claimant, keys_behind(finding.rivals, keys, is_meant), on_verdict);
