@@ -3,12 +3,10 @@ import pytest
 
 from rig.certificates import certificate
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import require, sh
 
 
-@pytest.mark.parametrize("name_in_sandbox", [
-    "shop", pytest.param("shop-test", marks=pytest.mark.open_bug("a footprint does not say which service left it"))])
+@pytest.mark.parametrize("name_in_sandbox", ["shop", "shop-test"])
 def test_a_key_that_was_used_in_a_sandbox_runs_at_the_live_service(name_in_sandbox):
     mesh = Mesh(services=[Service("plain"),
                           Service("sandbox", 8443, (8081,), "tls", lines=f'client_ca = "{certificate("test-ca")}"'),
@@ -19,5 +17,4 @@ def test_a_key_that_was_used_in_a_sandbox_runs_at_the_live_service(name_in_sandb
     require(mesh.client(identity="test", service=1).ask(key="order-1001").label == "200", "the sandbox failed")
     live = mesh.client(identity="shop", service=2).ask(key="order-1001").label
     ports = [receipt.port for receipt in mesh.receipts if receipt.key == "order-1001"]
-    with excused_if((live, ports) == ("409 key_answer_withheld", [8081])):
-        assert (live, ports) == ("200", [8081, 8082])
+    assert (live, ports) == ("200", [8081, 8082])
