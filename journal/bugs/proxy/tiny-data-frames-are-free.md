@@ -7,6 +7,12 @@ A gateway with one shard then refused nearly all new connections of other client
 A connection may take 16 reads in a turn, which is over 50,000 such frames. The shard's work waits, so it takes no new connections.
 `is_free` also waives 65,535 such frames for each stream that the gateway resets, so the requests need not be valid.
 
-**Not fixed.** Tiny chunks of HTTP/1.1 are charged to their source, and these frames could be too.
+TLS records of one byte were free too, under HTTP/1.1 and WebSockets as well. Tiny chunks were already charged to their request.
 
-**Test.** `test_bodies_in_frames_of_one_byte_shut_nobody_out`.
+**Fix.** `ReadPace` charges a connection's records and DATA frames to its source, from the first read that has over 100 of them.
+Each costs half a microsecond, and every 100 bytes pay for one. The connection is then read only in its source's turns.
+They are counted and not timed, so a pause of the machine is blamed on nobody. A hand-over, and the checks for a pipelined or last request, read out of turn.
+
+**Cost.** 40 bytes for each connection. A client that sends tens of thousands of tiny messages in bursts takes turns. It still gets all the spare time.
+
+**Tests.** `tests/faults/test_tiny_data_frames.py`.

@@ -32,6 +32,7 @@ Connection::Connection(Context& context, std::shared_ptr<Service> service, const
       client_(std::move(transport), nullptr),
       task_(application ? run_inherited_websocket(*inherited, std::move(application), ended) : run(ended)) {
   client_.attach(&fiber_);
+  client_.read_at(read_pace_);
   if (inherited != nullptr) {
     client_.resume(inherited->client());
     is_held_ = true;
@@ -158,7 +159,7 @@ Task<> Connection::run(std::vector<Seat*>& ended) {
   std::optional<Ending> ending = co_await establish();
   if (http2_) ending = co_await serve_http2();
   while (!ending) {
-    const bool pipelined = used_ && (!client_.input.empty() || client_.try_receive() == Io::done);
+    const bool pipelined = used_ && (!client_.input.empty() || client_.receive_out_of_turn() == Io::done);
     bool may_skip_empty_line = used_;  // some clients send one after a body
     while (const auto until = look_for_request(may_skip_empty_line, ending)) co_await fiber_.wait(*until);
     if (ending) break;

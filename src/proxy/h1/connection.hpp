@@ -7,6 +7,7 @@
 
 #include "proxy/h1/lookahead.hpp"
 #include "proxy/worker/context.hpp"
+#include "proxy/worker/read_pace.hpp"
 #include "proxy/worker/seat.hpp"
 
 namespace seawall::proxy {
@@ -86,6 +87,7 @@ class Connection final : public ClientConnection {
   Exchange* exchange_ = nullptr;  // while it runs, as is the next
   const H1Request* request_ = nullptr;
   Reply* reply_ = nullptr;  // an inherited WebSocket has one too
+  ReadPace read_pace_{context_.pacer, fiber_, client_address_};
   Stream client_;
   std::unique_ptr<Lookahead> lookahead_;
   std::unique_ptr<H2Connection> http2_;

@@ -189,11 +189,13 @@ size_t H2Connection::feed(std::string_view input, bool is_spelt_out) {
     if (!session().receive(rest.substr(0, NGHTTP2_CLIENT_MAGIC_LEN))) fail(Ending::broken);
     rest.remove_prefix(NGHTTP2_CLIENT_MAGIC_LEN);
   }
+  size_t data_frames = 0;  // the budget bounds the others
   while (stage_ < Stage::stopped && may_keep(waiting_.size())) {
     std::optional<FrameRun> run = first_frames(rest);
     if (!run) stop(Ending::flooding);
     if (!run || run->bytes.empty()) break;
     rest.remove_prefix(run->bytes.size());
+    if (run->type == NGHTTP2_DATA) ++data_frames;
     std::string head;
     if (run->type == NGHTTP2_HEADERS && !is_spelt_out) run->bytes = head = spell_out(*run);
     if (must_wait(*run)) {
@@ -209,6 +211,7 @@ size_t H2Connection::feed(std::string_view input, bool is_spelt_out) {
       last_stream_ = std::max(last_stream_, run->stream);
     settle_budget();
   }
+  link_.client.charge_frames(data_frames);
   return input.size() - rest.size();
 }
 

@@ -7,6 +7,7 @@
 #include "proxy/io/pipe_transport.hpp"
 #include "proxy/io/socket_transport.hpp"
 #include "proxy/tls/layer.hpp"
+#include "proxy/worker/read_pace.hpp"
 
 namespace seawall::proxy {
 
@@ -57,10 +58,28 @@ Task<Io> Stream::handshake(Instant deadline) {
   }
 }
 
+bool Stream::awaits_turn_to_read() const {
+  return pace_ != nullptr && pace_->is_waiting();
+}
+
+void Stream::charge_frames(size_t frames) {
+  if (pace_ != nullptr && frames > 0) pace_->charge(frames);
+}
+
 Io Stream::try_receive() {
+  return pace_ != nullptr && pace_->must_wait() && !was_reset() ? Io::blocked : receive_out_of_turn();
+}
+
+Io Stream::receive_out_of_turn() {
   if (rare_ && rare_->is_aborted) return Io::failed;
   if (tls_) {
-    const Io result = tls_->receive(input.for_appending());
+    const size_t before = input.view().size();
+    size_t records = 0;
+    const Io result = tls_->receive(input.for_appending(), &records);
+    if (pace_ != nullptr) {
+      pace_->earn(input.view().size() - before);
+      pace_->charge(records);
+    }
     input.consume(0);  // records without data may have left an empty buffer
     return result;
   }
@@ -120,7 +139,7 @@ Task<bool> Stream::await_delivery(Duration patience) {
 
 bool Stream::is_quiet() {
   transport_->expect_input();
-  return try_receive() == Io::blocked;
+  return receive_out_of_turn() == Io::blocked;
 }
 
 Task<bool> Stream::break_off(Duration patience) {

@@ -15,6 +15,7 @@
 
 namespace seawall::proxy {
 
+class ReadPace;
 class TlsLayer;
 
 /// Bytes that were received and not yet parsed.
@@ -45,6 +46,13 @@ class Stream {
   /// Events wake this fiber, and the Tasks below sleep on it. Null while the stream rests in a pool.
   void attach(Fiber* fiber) { transport_->attach(fiber); }
 
+  /// For a client's connection. Its reads are then also `blocked` until their turn, for which the fiber is
+  /// woken.
+  void read_at(ReadPace& pace) { pace_ = &pace; }
+  [[nodiscard]] bool awaits_turn_to_read() const;
+  /// The last read held so many frames.
+  void charge_frames(size_t frames);
+
   /// For a stream without TLS so far. What is in `input` begins the handshake.
   void start_tls(TlsSession tls);
   /// Waits for TCP to connect, and then for TLS.
@@ -53,6 +61,8 @@ class Stream {
 
   /// Adds what has arrived, up to kReadBytes, to `input`.
   Io try_receive();
+  /// The same, for a caller that must know whether anything has arrived.
+  Io receive_out_of_turn();
   Task<Io> receive(Instant deadline);
   /// Removes what was sent from the front of `bytes`. After `blocked`, offer the same bytes again.
   Io try_send(std::string_view& bytes);
@@ -145,6 +155,7 @@ class Stream {
   std::unique_ptr<Transport> transport_;
   std::unique_ptr<TlsLayer> tls_;
   std::unique_ptr<Rare> rare_;
+  ReadPace* pace_ = nullptr;
 };
 
 }  // namespace seawall::proxy

@@ -29,7 +29,7 @@ size_t Pump::run() {
     if (sent == Io::failed) state_ = State::receiver_failed;
     if (sent != Io::done || from_.must_give_way()) break;
     const Io received = from_.try_receive();
-    has_caught_up_ = received != Io::done;
+    has_caught_up_ = received > Io::blocked || (received == Io::blocked && !from_.awaits_turn_to_read());
     if (received == Io::blocked) break;
     is_urgent_ = from_.read_urgent_byte() && !from_.uses_tls() && !to_.uses_tls();
     if (received == Io::failed) state_ = State::sender_failed;

@@ -54,20 +54,20 @@ Io TlsLayer::shake_hands(std::string& data) {
   return flush();
 }
 
-bool TlsLayer::open_records(std::string_view bytes, std::string& data) {
+size_t TlsLayer::open_records(std::string_view bytes, std::string& data) {
   if (handshake_ && !handshake_->awaits_ticket(bytes)) handshake_.reset();
   if (!partial_record_.empty()) {
     partial_record_.append(bytes);
     bytes = partial_record_.view();
   }
   std::string reply;
-  records_->receive(bytes, data, reply);
+  const size_t records = records_->receive(bytes, data, reply);
   partial_record_.keep(bytes);
   unsent_.append(reply);
-  return !reply.empty();
+  return records;
 }
 
-Io TlsLayer::receive(std::string& data) {
+Io TlsLayer::receive(std::string& data, size_t* records) {
   if (!records_) return Io::failed;
   std::array<char, kReadBytes> buffer;
   const size_t size_before = data.size();
@@ -77,7 +77,10 @@ Io TlsLayer::receive(std::string& data) {
     // A request carries its own length, so a client's bare FIN cannot cut one unnoticed. An answer may not.
     if (result == Io::closed && (!records_->terms().is_server || !partial_record_.empty())) return Io::failed;
     if (result != Io::done) return result;
-    if (open_records({buffer.data(), count}, data)) flush();
+    const size_t unsent = unsent_.view().size();
+    const size_t opened = open_records({buffer.data(), count}, data);
+    if (records != nullptr) *records += opened;
+    if (unsent_.view().size() > unsent) flush();
     if (data.size() > size_before) return Io::done;
   }
   if (records_->reading() == Records::Reading::closed) return Io::closed;

@@ -19,8 +19,8 @@ class TlsLayer {
 
   /// Goes as far as it can without waiting. Data that came right behind the handshake is appended to `data`.
   Io shake_hands(std::string& data);
-  /// These are as Stream's, for after the handshake.
-  Io receive(std::string& data);
+  /// These are as Stream's, for after the handshake. `records` grows by what Records::receive() returns.
+  Io receive(std::string& data, size_t* records = nullptr);
   Io send(std::string_view& bytes);
   void finish_sending();
   /// Sends a fatal alert. Call it again after `blocked`.
@@ -56,8 +56,8 @@ class TlsLayer {
     std::unique_ptr<std::string> bytes_;
   };
 
-  /// Returns whether the peer is owed a reply.
-  bool open_records(std::string_view bytes, std::string& data);
+  /// As Records::receive(). Any reply is left unsent.
+  size_t open_records(std::string_view bytes, std::string& data);
   Io flush();
 
   Transport& transport_;

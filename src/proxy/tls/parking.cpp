@@ -93,7 +93,7 @@ bool Stream::receive_all() {
   Io result = Io::done;
   while (result == Io::done) {
     transport_->expect_input();
-    result = try_receive();
+    result = receive_out_of_turn();
   }
   return result == Io::blocked;
 }

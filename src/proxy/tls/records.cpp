@@ -16,6 +16,7 @@ constexpr size_t kTagBytes = CipherSuite::kTagBytes;
 constexpr size_t kMaxSealedBytes = Records::kMaxFragment + 256;
 /// A peer could otherwise keep the process busy for ever with records that never reach HTTP and its limits.
 constexpr int kMaxRecordsWithoutData = 32;
+constexpr size_t kWorkOfKeyUpdate = 16;  // in records of data
 constexpr char kWarning = 1;
 constexpr char kFatal = 2;
 
@@ -128,11 +129,13 @@ void Records::seal(Content type, std::string_view content, std::string& out) {
   sealed_bytes_ += length + kTagBytes;  // with a last block that is not full
 }
 
-void Records::receive(std::string_view& bytes, std::string& data, std::string& out) {
+size_t Records::receive(std::string_view& bytes, std::string& data, std::string& out) {
+  size_t work = 0;
   while (reading_ == Reading::open && bytes.size() >= kHeaderBytes) {
     const size_t length = boost::endian::load_big_u16(&as_bytes(bytes)[3]);
-    if (length > kMaxSealedBytes) return fail(Alert::record_overflow);
-    if (bytes.size() < kHeaderBytes + length) return;
+    if (length > kMaxSealedBytes) fail(Alert::record_overflow);
+    if (reading_ != Reading::open || bytes.size() < kHeaderBytes + length) break;
+    ++work;
     const size_t start = data.size();
     const std::optional<Content> type = open(bytes.substr(0, kHeaderBytes + length), data);
     bytes.remove_prefix(kHeaderBytes + length);
@@ -147,11 +150,13 @@ void Records::receive(std::string_view& bytes, std::string& data, std::string& o
       on_alert(content);
     } else if (is_allowed && type == Content::handshake && !content.empty()) {
       on_handshake(content, out);
+      work += kWorkOfKeyUpdate;
     } else if (!is_allowed || type != Content::data) {
       fail(Alert::unexpected_message);
     }
     data.resize(start);
   }
+  return work;
 }
 
 std::optional<Records::Content> Records::open(std::string_view record, std::string& data) {

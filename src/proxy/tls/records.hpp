@@ -46,8 +46,8 @@ class Records {
   [[nodiscard]] bool park(parked::Records& state);
 
   /// Takes whole records from the front of `bytes`, until reading() ends. Appends what they carry to `data`,
-  /// and what must be said in return to `out`.
-  void receive(std::string_view& bytes, std::string& data, std::string& out);
+  /// and what must be said in return to `out`. Returns its work, counted in records of data.
+  size_t receive(std::string_view& bytes, std::string& data, std::string& out);
   /// `closed` after close_notify. What came before a failure is good, and may be answered until close().
   [[nodiscard]] Reading reading() const { return reading_; }
 
