@@ -33,7 +33,13 @@ Counts::Gauge Counts::part_of(Gauge whole, std::uint64_t holder) const {
 }
 
 size_t Counts::number_of(std::string_view service) {
-  return find_or_add(service_hashes_, stable_hash(service), 0, kServices);
+  const size_t place = find_or_add(service_hashes_, stable_hash(service), 0, kServices);
+  return (place + service_shifts_[place]) % kServices;
+}
+
+void Counts::assign(std::string_view service, size_t number) {
+  const size_t place = find_or_add(service_hashes_, stable_hash(service), 0, kServices);
+  service_shifts_[place] = kServices + number - place;
 }
 
 size_t Counts::number_of(const Endpoint& application) {

@@ -127,9 +127,11 @@ class Counts {
     std::atomic<Instant> last_read;
   };
 
-  /// Every process gets the same number for a name, and no reload changes it.
+  /// Every process gets the same number for a name, and no reload changes that of a service which goes on.
   size_t number_of(std::string_view service);
   size_t number_of(const Endpoint& application);
+  /// For the supervisor, before any shard is told of the name.
+  void assign(std::string_view service, size_t number);
 
   [[nodiscard]] int operator[](Gauge gauge) const { return totals_[gauge]; }
   void add(ShardIndex shard, Gauge gauge, int amount) {
@@ -194,6 +196,7 @@ class Counts {
   static constexpr Gauge kGauges = kFirstOfHolders + (kHolderTables << kHolderBits);
 
   std::array<std::atomic<std::uint64_t>, kServices> service_hashes_;
+  std::array<std::atomic<std::uint16_t>, kServices> service_shifts_;  // from a name's place to its number
   std::array<std::atomic<std::uint64_t>, kApplications> application_hashes_;
   std::array<std::atomic<int>, kGauges> totals_;
   std::array<std::array<int, kGauges>, kSupervisorsShard + 1> parts_;

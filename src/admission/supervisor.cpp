@@ -6,6 +6,7 @@
 #include "mesh/lane.hpp"
 
 #include "config/renames.hpp"
+#include "identity/former_names.hpp"
 
 namespace seawall::admission {
 namespace {
@@ -82,28 +83,54 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
   }
   const config::Origin& origin = config.origins[origin_];
   share_.set_home(home_share(origin, self_), now);
+  take_services(config);
+  max_connections_ = config.gateway.max_connections;
+  max_flows_ = config.filter.flows;
+  counts_only_ = config.filter.count_only;
+}
+
+// A renamed service keeps its number, and so its counts.
+void Supervisor::take_services(const config::MeshConfig& config) {
   const std::vector<Service> before = std::exchange(services_, {});
+  identity::FormerNames renames = identity::follow_renames({}, std::exchange(config_, config), config);
   for (const config::Service& declared : config.services) {
-    Service& service = services_.emplace_back(stable_hash(declared.name), counts_.number_of(declared.name));
+    const std::vector<std::string>& former = renames[declared.name];
+    auto old = std::ranges::find(before, stable_hash(declared.name), &Service::hash);
+    const bool is_new_name = old == before.end();
+    if (is_new_name && !former.empty()) {
+      old = std::ranges::find(before, stable_hash(former.back()), &Service::hash);
+      if (std::ranges::count(services_, old->number, &Service::number) > 0) old = before.end();
+    }
+    size_t number = old != before.end() ? old->number : counts_.number_of(declared.name);
+    if (old == before.end() && std::ranges::count(before, number, &Service::number) +
+                                       std::ranges::count(services_, number, &Service::number) >
+                                   0)
+      number = counts_.number_of(fmt::format("{} after {}", declared.name, random_()));
+    counts_.assign(declared.name, number);
+
+    Service& service = services_.emplace_back(stable_hash(declared.name), number);
     service.former_hash = stable_hash(config::name_before_rename(config, declared));
     service.is_passthrough = declared.protocol == config::Protocol::tcp;
     const auto settings = config.gateway.services.find(declared.name);
     if (settings == config.gateway.services.end()) continue;
-    const auto old = std::ranges::find(before, service.hash, &Service::hash);
     const auto set = [&](OwnLimit Service::* which, std::string_view kind, std::uint32_t whole) {
+      const auto key_of = [&](const config::Service& one) -> std::uint32_t {
+        return stable_hash(fmt::format("{} {}", one.name, kind));
+      };
       OwnLimit& limit = service.*which;
-      limit.key = stable_hash(fmt::format("{} {}", declared.name, kind));
+      limit.key = limit.former_key = key_of(declared);
       limit.whole = static_cast<int>(whole);
-      limit.home = static_cast<int>(std::max(part_of(whole, origin, self_), 1U));
-      if (old != before.end() && ((*old).*which).key == limit.key) limit.division = ((*old).*which).division;
+      limit.home = static_cast<int>(std::max(part_of(whole, config.origins[origin_], self_), 1U));
+      if (old == before.end()) return;
+      const OwnLimit& earlier = (*old).*which;
+      limit.division = earlier.division;
+      const std::uint32_t key = is_new_name ? earlier.key : earlier.former_key;
+      if (key != 0 && std::ranges::count(config.services, key, key_of) == 0) limit.former_key = key;
     };
     set(&Service::in_flight, "in flight", settings->second.max_in_flight);
     set(&Service::rate, "rate", settings->second.max_rps);
     service.in_flight.outlasts_silence = mesh::kSessionTimeout;
   }
-  max_connections_ = config.gateway.max_connections;
-  max_flows_ = config.filter.flows;
-  counts_only_ = config.filter.count_only;
 }
 
 void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instant now) {
@@ -259,7 +286,8 @@ void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function
   size_t place = 0;
   for (const auto& [id, peer] : peers_) {
     if (limit.whole == 0 || peer.origin != origin_) continue;
-    const auto claim = peer.report.claims().find(limit.key);
+    const auto claim =
+        peer.report.claims().find(peer.report.claims().contains(limit.key) ? limit.key : limit.former_key);
     const bool holds =
         peer.heard && now - *peer.heard < limit.outlasts_silence && claim != peer.report.claims().end();
     const bool has_bequeathed = !peer.is_heard(now) && share_.inherited() > 0;
@@ -291,7 +319,9 @@ void Supervisor::divide_limits(Duration elapsed, Instant now) {
 void Supervisor::add_claims(Report& report) const {
   for (const Service& service : services_) {
     for (const OwnLimit* limit : {&service.rate, &service.in_flight}) {
-      if (limit->whole > 0) (*report.mutable_claims())[limit->key] = limit->division.claim();
+      if (limit->whole == 0) continue;
+      for (const std::uint32_t key : {limit->key, limit->former_key})
+        (*report.mutable_claims())[key] = limit->division.claim();
     }
   }
 }

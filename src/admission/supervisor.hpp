@@ -100,7 +100,8 @@ class Supervisor {
 
   /// One of a service's.
   struct OwnLimit {
-    std::uint32_t key = 0;  ///< In Report::claims.
+    std::uint32_t key = 0;         ///< In Report::claims.
+    std::uint32_t former_key = 0;  ///< At siblings that have yet to reload its service's new name.
     int whole = 0;
     int home = 0;
     Division division;
@@ -124,6 +125,8 @@ class Supervisor {
                                  [this](auto one) { return one == hash || one == former_hash; });
     }
   };
+
+  void take_services(const config::MeshConfig& config);
 
   [[nodiscard]] bool limits_sources() const;
   void record_traits(const Summary& summary, Instant now);
@@ -153,6 +156,7 @@ class Supervisor {
   NodeId self_;
   size_t origin_ = 0;
   std::map<NodeId, Peer> peers_;
+  config::MeshConfig config_;  // to tell renames by
   std::vector<Service> services_;
   double max_connections_ = 0;
   double max_flows_ = 0;
