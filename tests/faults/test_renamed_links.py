@@ -11,12 +11,12 @@ from rig.mesh import Mesh
 from rig.shell import background, require, together, until
 
 
-@pytest.mark.parametrize("how", ["reload", "restart"])
-def test_passthrough_links_outlast_a_new_name(how):
+@pytest.mark.parametrize("name, how", [("link", "reload"), ("wire", "reload"), ("wire", "restart")])
+def test_passthrough_links_outlast_a_new_name(name, how):
     mesh = start_with_links(serve_link)
     links = open_links(mesh, 6)
     require(len(links) == 6, "the links did not open")
-    mesh.services[1].name = "wire"
+    mesh.services[1].name = name
     mesh.init()
     mesh.reload("c-1", "s1")
     mesh.install("a1")
