@@ -4,7 +4,6 @@
 
 #include "proxy/worker/decoder_memory.hpp"
 #include "tests/proxy/no_admitter.hpp"
-#include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -63,8 +62,25 @@ TEST(HeldBytes, OneSourcesStreamsThatBeginTogetherLeaveRoomForTheDecodersOfOther
   const IpAddress other = IpAddress::from_v4(2);
   EXPECT_TRUE(HeldBytes(context, other).grow_to(30'000));
   while (!windows.empty() && !DecoderMemory(context, other).admits(head)) windows.pop_back();
-  test::OpenBug bug("a window is counted only once it has grown");
-  bug.expect_at_most("streams that must end first", streams.size() - windows.size(), 0, 2);
+  EXPECT_EQ(streams.size(), windows.size()) << "some streams had to end first";
+}
+
+TEST(HeldBytes, OneSourcesWindowsAreCutBeforeTheyShutOutTheStreamsOfOthers) {
+  Context context{no_admitter};
+  Fiber fiber;
+  std::deque<DecoderMemory> streams;
+  const auto grow = [&]() -> Task<> {
+    while (co_await streams.emplace_back(context, IpAddress::from_v4(1)).follow(fiber, size_t{1} << 20, 0))
+      continue;
+    streams.pop_back();
+  };
+  Task<> growing = grow();
+  growing.start();
+
+  Head head;
+  head.set("Content-Encoding", "br");
+  EXPECT_GE(streams.size(), 200);
+  EXPECT_TRUE(DecoderMemory(context, IpAddress::from_v4(2)).admits(head));
 }
 
 class SharedBudgets : public testing::Test {

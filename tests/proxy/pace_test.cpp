@@ -4,6 +4,8 @@
 
 #include <list>
 
+#include "proxy/worker/read_pace.hpp"
+
 namespace seawall::proxy {
 namespace {
 
@@ -54,6 +56,22 @@ TEST_F(Pacing, UsualRequestsNeverWaitHoweverManyASourceSends) {
     pace.earn(50'000);
     pace.charge(500us);
   }
+}
+
+TEST_F(Pacing, ReadsTakeTurnsOnlyForBurstsOfTinyPieces) {
+  const IpAddress client = IpAddress::from_v4(1);
+  const auto reads_before_a_wait = [&](size_t pieces, size_t bytes_each) {
+    ReadPace pace(pacer, fiber, client);
+    int reads = 0;
+    for (; reads < 10'000 && !pace.must_wait(); ++reads) {
+      pace.earn(pieces * bytes_each);
+      pace.charge(pieces);
+    }
+    return reads;
+  };
+  EXPECT_EQ(reads_before_a_wait(100, 1), 10'000);
+  EXPECT_EQ(reads_before_a_wait(300, 100), 10'000);
+  EXPECT_LT(reads_before_a_wait(1500, 1), 30);
 }
 
 TEST_F(Pacing, ASourceGainsNothingByMoreRequests) {

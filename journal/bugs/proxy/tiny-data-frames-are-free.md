@@ -15,4 +15,9 @@ They are counted and not timed, so a pause of the machine is blamed on nobody. A
 
 **Cost.** 40 bytes for each connection. A client that sends tens of thousands of tiny messages in bursts takes turns. It still gets all the spare time.
 
-**Tests.** `tests/faults/test_tiny_data_frames.py`.
+**Tests.** `tests/faults/test_tiny_data_frames.py` and `Pacing.ReadsTakeTurnsOnlyForBurstsOfTinyPieces`. On two cores, only the case with valid frames fails without the fix.
+The senders of tiny records and of malformed requests did no harm there before it either.
+
+**Still unexplained.** On a host that stole 20 to 50% of the processor, the flood of long header lists once got 46 of 60 new clients refused (`costly_to_read`).
+We could not repeat that beside ten busy loops on two cores, or with the shards stopped for 35 ms of every 37.
+One guess was that slices starve the reading of packets. Letting them rest while packets wait showed no gain, so we dropped it.

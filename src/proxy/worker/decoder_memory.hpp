@@ -14,7 +14,8 @@ namespace seawall::proxy {
 /// It must outlive the decoders that it follows.
 class DecoderMemory {
  public:
-  DecoderMemory(Context& context, const IpAddress& client) : context_(context), held_(context, client) {}
+  DecoderMemory(Context& context, const IpAddress& client)
+      : context_(context), source_(source_of(client)), held_(context, client) {}
   DecoderMemory(const DecoderMemory&) = delete;
   DecoderMemory& operator=(const DecoderMemory&) = delete;
   ~DecoderMemory() {
@@ -31,7 +32,7 @@ class DecoderMemory {
   bool admits(const Head& head) {
     const bool is_large =
         head.has_item("Content-Encoding", "br") || head.has_item("Content-Encoding", "zstd");
-    return !is_large || is_free(2 * kRoomForRequests);
+    return !is_large || is_free(room_to_leave() + kLargeWindow + std::min(held_by_source(), kLargeWindow));
   }
 
   /// Call after each step, with all that the decoders take and the archives' part of it. False if a large
@@ -50,7 +51,7 @@ class DecoderMemory {
       has_last_room_ = context_.usage.try_take(Usage::kLastRoom, 1);
       if (!has_last_room_) co_await fiber.wait(Clock::now());  // until the next sweep
     }
-    co_return is_free(kRoomForRequests);
+    co_return is_free(archive_bytes > kSmallBytes ? kRoomForRequests : room_to_leave());
   }
   Task<bool> follow(Fiber& fiber, const BodyMasker& masker) {
     return follow(fiber, masker.decoder_bytes(), masker.unpacking_bytes());
@@ -59,6 +60,9 @@ class DecoderMemory {
  private:
   static constexpr size_t kSmallBytes = size_t{512} << 10;
   static constexpr size_t kRoomForRequests = size_t{32} << 20;
+  /// The most that br allows.
+  static constexpr size_t kLargeWindow = size_t{16} << 20;
+  static constexpr size_t kRoomForOthers = size_t{20} << 20;
   /// The strongest preset of xz has a dictionary of 64 MiB.
   static constexpr size_t kLastRoom = size_t{72} << 20;
 
@@ -71,12 +75,19 @@ class DecoderMemory {
     freed = 0;
     if (MallocExtension_ReleaseFreeMemory != nullptr) MallocExtension_ReleaseFreeMemory();
   }
+  [[nodiscard]] size_t held_by_source() const { return context_.usage.total(source_); }
+  /// Streams that begin together are all admitted before any has grown. So a source that holds much must stop
+  /// early enough for another's stream to begin.
+  [[nodiscard]] size_t room_to_leave() const {
+    return kRoomForRequests + std::min(held_by_source() / 10, kRoomForOthers);
+  }
   bool is_free(size_t bytes) { return HeldBytes(context_).would_fit(bytes); }
   void leave_last_room() {
     if (std::exchange(has_last_room_, false)) context_.usage.add(Usage::kLastRoom, -1);
   }
 
   Context& context_;
+  IpAddress source_;
   HeldBytes held_;
   size_t bytes_ = 0;
   bool has_last_room_ = false;
