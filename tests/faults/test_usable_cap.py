@@ -8,9 +8,6 @@ from rig.mesh import Mesh, Service
 from rig.network import drop, link, spread
 from rig.open_bug import excused_if
 from rig.shell import now, paced, require, sh, until
-from rig.steal import Steal
-
-SHORT_OF_CPU = pytest.mark.open_bug("part of the cap goes unused while a hypervisor withholds the cores")
 
 
 def test_bursts_below_the_cap_are_served_though_the_nodes_that_record_them_are_far_away():
@@ -36,16 +33,14 @@ def with_a_server_off(origins=None):
 
 def judge_use(mesh, least_excused=95, **settings):
     """Asks for more than the cap."""
-    pools, began, steal = [Pool() for _ in range(30)], now(), Steal()
+    pools, began = [Pool() for _ in range(30)], now()
     paced(130, 10, lambda n: pools[n % 30].ask(timeout=4, **settings))
     used = sum(4 <= receipt.time - began < 10 for receipt in mesh.receipts) / 6
     assert used <= 100
-    print(f"used {used:.0f}, with the cores for {steal.share_left():.0%} of the time")
-    with excused_if(used >= least_excused * steal.share_left()):
+    with excused_if(used >= least_excused):
         assert used >= 95
 
 
-@SHORT_OF_CPU
 def test_a_gateway_that_reboots_while_a_server_is_off_uses_its_cap():
     mesh = with_a_server_off()
     mesh.kill("a1")
@@ -70,6 +65,5 @@ def test_an_origin_whose_dead_gateway_is_replaced_while_a_server_is_off_uses_its
     judge_use(mesh, least_excused=72)  # a1 holds 4 permits, and a3 holds 17
 
 
-@SHORT_OF_CPU
 def test_a_passthrough_service_uses_its_cap():
     judge_use(Mesh(cap=100, services=[Service(lines='protocol = "tcp"')]).up(), headers={"Connection": "close"})

@@ -19,13 +19,10 @@ import uuid
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
-import pytest
-
 from rig.application import fullest_second
 from rig.mesh import Mesh, Service
 from rig.network import SERVICE, SERVICE_IPV6
 from rig.shell import inside, now, require
-from rig.steal import Steal
 
 CAP = 200
 CALM = 60  # seconds before anything happens
@@ -364,7 +361,7 @@ def play(mesh, populations, judged_from, calm_until=CALM, watch=None):
 
     watch(zero) runs meanwhile, and is given the run's time zero.
     """
-    zero, steal = now() + 5, Steal()
+    zero = now() + 5
     with ProcessPoolExecutor(len(populations), multiprocessing.get_context("spawn")) as processes:
         running = processes.map(functools.partial(send, zero=zero), populations.values())
         if watch:
@@ -378,10 +375,7 @@ def play(mesh, populations, judged_from, calm_until=CALM, watch=None):
               f"{dict(collections.Counter(one.label for one in judged).most_common())}; "
               f"generator {cpu:.0%} of a core, p99 {lags[name] * 1000:.0f} ms late")
     print(f"the application's fullest second: {result.fullest_second} of {mesh.cap}")
-    if max(lags.values()) >= PROMPT / 4:
-        assert result.fullest_second <= mesh.cap
-        require(steal.share_left() < 0.8, f"the generator was short of CPU: {lags}")
-        pytest.xfail(f"no verdict: a hypervisor withheld the cores, so the flood was not sent on time: {lags}")
+    require(max(lags.values()) < PROMPT / 4, f"the generator was short of CPU: {lags}")
     calm = share_served([outcome for outcomes, _ in runs.values() for outcome in outcomes if outcome.time < calm_until - PROMPT])
     require(calm >= 0.99, f"only {calm:.1%} were served in the calm")
     return result
