@@ -1,6 +1,7 @@
 #include "cli/context.hpp"
 
 #include <absl/strings/ascii.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <thread>
@@ -132,6 +133,13 @@ http::Json Context::call_local(const std::string& method, const std::string& pat
   }
 
   return http::Json::parse(require_success(std::move(response)).body);
+}
+
+void Context::save(const std::string& file, std::string_view text) const {
+  if (file == "-") return fmt::print("{}", text);
+  struct stat old {};
+  write_file(file, text, ::stat(file.c_str(), &old) == 0 ? 0600 | (old.st_mode & 0066) : 0644);
+  print({{"file", file}}, [] {});
 }
 
 void Context::print(const http::Json& value, const std::function<void()>& for_people) const {

@@ -34,6 +34,9 @@ class Context {
   /// Prints `value` under --json, and otherwise calls `for_people`.
   void print(const http::Json& value, const std::function<void()>& for_people) const;
 
+  /// Writes a backup, which stays as private as the one that it replaces. "-" is standard output.
+  void save(const std::string& file, std::string_view text) const;
+
   /// From now on, calls no controller whose store another's has replaced. It may not have heard of that yet.
   void shun_abandoned_stores();
 

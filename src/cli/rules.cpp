@@ -227,8 +227,7 @@ void add_backup_commands(CLI::App& rules, Context& context) {
   auto options = std::make_shared<WriteOptions>(WriteOptions{.note = "restore"});
   CLI::App* backup =
       rules.add_subcommand("backup", "Save every list to a file")->callback([&context, options] {
-        write_file(options->file, context.call_raw({"GET", "/v1/rules/backup"}).body);
-        context.print({{"file", options->file}}, [] {});
+        context.save(options->file, context.call_raw({"GET", "/v1/rules/backup"}).body);
       });
   backup->add_option("file", options->file, "The file to write")->type_name("FILE")->required();
   CLI::App* restoring =

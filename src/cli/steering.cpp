@@ -147,9 +147,7 @@ void add_plan_commands(CLI::App& steering, Context& context, const std::shared_p
   save->add_option("FILE", given->word, "Standard output if left out");
   save->callback([&context, given] {
     const std::string text = context.call("GET", "/v1/steering/plan").dump() + "\n";
-    if (given->word.empty()) return fmt::print("{}", text);
-    write_file(given->word, text);
-    context.print({{"file", given->word}}, [] {});
+    context.save(given->word.empty() ? "-" : given->word, text);
   });
   CLI::App* load = steering.add_subcommand("import", "Put an exported plan in force");
   load->add_option("FILE", given->word)->required();

@@ -122,13 +122,14 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
 
 ControllerEnd::~ControllerEnd() = default;
 
-std::optional<http::Response> ControllerEnd::refuse_export(store::Term imported) const {
+std::optional<http::Response> ControllerEnd::refuse_export(store::Term imported, store::Term doubted) const {
   const api::Routes& routes = shell_->routes();
   if (auto refusal = routes.refuse_backup()) return refusal;
-  if (routes.leader()->state().lost_in_term() <= imported.value) return std::nullopt;
+  const stored::State& state = routes.leader()->state();
+  if (state.lost_in_term() <= imported.value && doubted.value <= std::max(imported.value, state.accepted_in_term())) return std::nullopt;
   return http::Response::error(
       409,
-      "the store has lost its plan, and gives no export until `seawall steering import`; "
+      "the store may have lost its plan, and gives no export until `seawall steering import`; "
       "`seawall rules resume` accepts the plan as it is");
 }
 

@@ -15,8 +15,8 @@ class ControllerEnd {
   ~ControllerEnd();
 
   /// The answer to a call for the plan's backup, unless the store is known to have lost nothing since the
-  /// plan was `imported`.
-  [[nodiscard]] std::optional<http::Response> refuse_export(store::Term imported) const;
+  /// plan was `imported`. Steering may have `doubted` it for reasons of its own.
+  [[nodiscard]] std::optional<http::Response> refuse_export(store::Term imported, store::Term doubted) const;
 
  private:
   class Shell;

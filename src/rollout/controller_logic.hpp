@@ -29,6 +29,10 @@ class ControllerLogic {
   [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }
   /// Why there is none.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+  /// For how long the loss of a store has kept the sites' rules from expiring. It needs a leader.
+  [[nodiscard]] std::uint32_t standstill_s() const {
+    return leader_->is_on_hold() || !leader_->is_checked() ? claims_.standstill_s() : 0;
+  }
 
  private:
   struct Sample {

@@ -42,7 +42,7 @@ void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
 void Claims::hear(NodeId node, const wire::Ask& ask) {
   claims_[node] = {{{ask.received()}, {ask.received_term()}},
                    {{ask.once_received()}, {ask.once_received_term()}},
-                   ask.in_service()};
+                   ask.in_service(), ask.has_unvouched_s() ? std::optional(ask.unvouched_s()) : std::nullopt};
 }
 
 Claims::Claim Claims::claim_of(NodeId node) const {
@@ -101,6 +101,14 @@ bool Claims::show_loss(const stored::State& state) const {
 Version Claims::highest_at(NodeId node) const {
   const Claim claim = claim_of(node);
   return std::max(claim.received.version, claim.once_received.version);
+}
+
+std::uint32_t Claims::standstill_s() const {
+  std::optional<std::uint32_t> shortest;
+  for (const NodeId site : sites_) {
+    if (const auto told = claim_of(site).unvouched_s) shortest = std::min(shortest.value_or(*told), *told);
+  }
+  return shortest.value_or(0);
 }
 
 Version Claims::seen() const {

@@ -44,12 +44,15 @@ class Claims {
   /// The highest number at a gateway, or at most sites.
   [[nodiscard]] Version seen() const;
   [[nodiscard]] Version highest_at(NodeId node) const;
+  /// For how long no store has vouched to any site that was heard. Zero if none can tell.
+  [[nodiscard]] std::uint32_t standstill_s() const;
 
  private:
   struct Claim {
     Stamp received;
     Stamp once_received;
     bool in_service = false;
+    std::optional<std::uint32_t> unvouched_s;
   };
 
   [[nodiscard]] Claim claim_of(NodeId node) const;

@@ -215,6 +215,7 @@ void LogWriter::resume() {
 
 void LogWriter::accept_loss() {
   next_.set_lost_in_term(0);
+  next_.set_accepted_in_term(term_.value);
   write_next();
 }
 
@@ -232,7 +233,7 @@ void LogWriter::write_next() {
     const bool state_is_due =
         next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
         next_.checked_in_term() != stored_.checked_in_term() || next_.snapshot() != stored_.snapshot() ||
-        next_.lost_in_term() != stored_.lost_in_term() ||
+        next_.lost_in_term() != stored_.lost_in_term() || next_.accepted_in_term() != stored_.accepted_in_term() ||
         next_.clock_s() >= stored_.clock_s() + (clock_times_rules_ ? 1 : kIdleStep);
     if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
     send(std::move(write));

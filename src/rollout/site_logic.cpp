@@ -34,6 +34,7 @@ void SiteLogic::handle_answer(const mesh::Peer& from, ByteView payload, Instant 
     if (vouches) lease_.gateway_vouches(from.id, *asked, released);
   } else if (from.role == Role::controller && vouches) {
     leader_ = from.id;
+    vouched_at_ = now;
     lease_.quorum_vouches(*asked, released, newest);
   }
   publish_lease();
@@ -114,6 +115,7 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_request_rules_version(released_request_rules_.version.value);
   ask.set_holds(enforced().value);
   ask.set_in_service(lease_.until() > now);
+  if (vouched_at_) ask.set_unvouched_s(std::max<std::int64_t>((now - *vouched_at_) / 1s, 0));
   ask.set_room_for_rules(capacity_.rules);
   ask.set_room_for_detailed_rules(capacity_.detailed_rules);
   send_lease_datagram(mesh_, peer.id, ask);

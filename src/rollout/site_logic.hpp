@@ -56,6 +56,7 @@ class SiteLogic {
   Lease lease_;
   store::Term enforced_term_;
   Instant overridden_until_;
+  std::optional<Instant> vouched_at_;  // By the controllers.
   std::optional<Instant> published_;
 
   RequestRuleSet request_rules_;

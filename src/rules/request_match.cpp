@@ -77,6 +77,8 @@ bool may_hold_credential(std::string_view header) {
 std::string path_pattern(const std::string& text) {
   if (!text.starts_with('/') || text.find_first_of("?#;") != std::string::npos)
     throw InputError("a path begins with / and has no ?, # or ;");
+  if (absl::StrContains(absl::AsciiStrToLower(text), "%2a"))
+    throw InputError("a path cannot have %2A, since * always stands for any text");
   const auto path = normal_path(text);
   if (!path) throw InputError("a path cannot have '..' in it");
   return path->ends_with("*/") ? path->substr(0, path->size() - 1) : *path;

@@ -454,6 +454,10 @@ void Scheduler::reshape() {
   ++revision_;
 }
 
+void Scheduler::stamp_plan() {
+  for (const Layout::Site& site : layout_->sites) state_.stamp(site.name, kPlan, term_);
+}
+
 bool Scheduler::recall(SiteIndex site, const SiteOverrides& overrides, Instant now) {
   const Stamps ours = stamps(site);
   std::optional<State> next;
@@ -464,6 +468,7 @@ bool Scheduler::recall(SiteIndex site, const SiteOverrides& overrides, Instant n
     next->stamps[layout_->sites[site].name][subject] = theirs;
     return true;
   };
+  takes(kPlan);
   if (takes(kDrain)) next->drained[site] = overrides.drained;
   for (const LinkIndex link : layout_->sites[site].links) {
     if (!takes(layout_->links[link].name)) continue;
@@ -484,7 +489,7 @@ Stamps Scheduler::stamps(SiteIndex site) const {
   const auto found = state_.stamps.find(layout_->sites[site].name);
   Stamps stamps = found == state_.stamps.end() ? Stamps() : found->second;
   std::erase_if(stamps, [&](const auto& entry) {
-    return entry.first != kDrain && !entry.first.starts_with(kMachineMark) &&
+    return entry.first != kDrain && entry.first != kPlan && !entry.first.starts_with(kMachineMark) &&
            std::ranges::none_of(layout_->sites[site].links,
                                 [&](LinkIndex link) { return layout_->links[link].name == entry.first; });
   });

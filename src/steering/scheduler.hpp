@@ -76,6 +76,8 @@ class Scheduler {
   /// Adds the mode, pins and drains that come with the plan, and lifts none that were set here.
   void import(State imported, Instant now);
   void reshape();
+  /// Has every site remember that the mode or the plan was set.
+  void stamp_plan();
   /// Takes each drain or pin for which the site has heard a later command. Returns whether there was one.
   bool recall(SiteIndex site, const SiteOverrides& overrides, Instant now);
 
@@ -95,7 +97,7 @@ class Scheduler {
   [[nodiscard]] bool is_held_back(SiteIndex site) const {
     return state_.held_back.contains(layout_->sites[site].name);
   }
-  /// For the drains of the site and its machines, and for its links in the layout.
+  /// For the plan, for the drains of the site and its machines, and for its links in the layout.
   [[nodiscard]] Stamps stamps(SiteIndex site) const;
   /// Names each undrained site whose config lacks a running gateway or a service. Such a site cannot
   /// carry their connections.

@@ -20,6 +20,7 @@ struct Stamp {
 /// drain's under drain_of().
 using Stamps = std::map<std::string, Stamp>;
 constexpr const char* kDrain = "";
+constexpr const char* kPlan = "*";  ///< For the last change of mode, or import.
 constexpr char kMachineMark = '/';  ///< No neighbour's name has one.
 
 inline std::string drain_of(const std::string& machine) {

@@ -1,10 +1,10 @@
 """Backups around an outage of the controllers."""
 import time
+from pathlib import Path
 
 import pytest
 
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, sh, until
 from test_replaced_stores import take_a_snapshot_of_the_controller
 
@@ -24,7 +24,6 @@ def test_an_old_store_gives_no_backup_before_it_has_heard_the_nodes():
     assert sh("cat rules.txt plan.json") == saved
 
 
-@pytest.mark.open_bug("a restore cannot tell how much of a backup's age was an outage")
 def test_a_restore_keeps_a_block_whose_time_stood_still():
     mesh = Mesh().up()
     mesh.must("rules add drop 11.0.0.1 for 1h")
@@ -37,5 +36,47 @@ def test_a_restore_keeps_a_block_whose_time_stood_still():
     mesh.found_again()
     mesh.must("rules restore rules.txt")
     rules = mesh.must("rules list")
-    with excused_if("11.0.0.1" in rules):
-        assert "11.0.0.2" in rules
+    assert "11.0.0.1" in rules and "11.0.0.2" in rules
+
+
+@pytest.mark.parametrize("words", ["--force-store", ""], ids=["forced", "not_forced"])
+def test_a_store_that_missed_only_steering_commands_keeps_the_mode_and_spares_the_saved_plan(words):
+    mesh = Mesh().up()
+    take_a_snapshot_of_the_controller(mesh)
+    mesh.must("steering mode frozen")
+    mesh.must("steering export plan.json")
+    saved = Path("plan.json").read_text()
+    mesh.kill("c-1")
+    sh("rm -rf state-c-1; mv snapshot state-c-1")
+    mesh.start("c-1", words=words)
+    require(until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 40), "the rules are in doubt too")
+    assert until(lambda: mesh.local("c-1")["steering"].get("mode") == "frozen", 10)
+    assert until(lambda: mesh.ctl("steering export plan.json").code == 2, 10)
+    assert Path("plan.json").read_text() == saved
+    mesh.must("steering import plan.json")
+    mesh.must("steering export plan.json")
+
+
+def test_a_forced_store_exports_no_plan_until_it_is_accepted_although_no_site_is_up():
+    mesh = Mesh().up()
+    take_a_snapshot_of_the_controller(mesh)
+    mesh.must("steering mode frozen")
+    mesh.must("steering export plan.json")
+    mesh.kill("c-1", "s1")
+    sh("rm -rf state-c-1; mv snapshot state-c-1")
+    mesh.start("c-1", words="--force-store")
+    require(until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 40), "the rules are in doubt too")
+    assert until(lambda: mesh.ctl("steering export plan.json").code == 2, 15)
+    assert "frozen" in Path("plan.json").read_text()
+    mesh.start("s1")
+    mesh.must("rules resume")
+    assert until(lambda: mesh.ctl("steering export new.json").code == 0, 15)
+
+
+def test_a_backup_keeps_a_private_file_private():
+    mesh = Mesh().up()
+    for words in ("rules backup", "steering export"):
+        sh("install -m 600 /dev/null saved")
+        mesh.must(f"{words} saved")
+        assert Path("saved").read_text() and Path("saved").stat().st_mode & 0o777 == 0o600
+        assert "format" in mesh.must(f"{words} -") and not Path("-").exists()

@@ -7,7 +7,6 @@ from test_service_outages import first_line
 
 from rig.client import tally
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import paced, require
 
 
@@ -22,13 +21,13 @@ def test_status_is_not_calm_while_a_server_answers_nobody(lines):
     assert not line.endswith("calm")
 
 
-@pytest.mark.parametrize("is_trusted", [True, pytest.param(False, marks=pytest.mark.open_bug(
-    "a connection whose handshake fails has made no request, like an idle bot's"))])
+@pytest.mark.parametrize("is_trusted", [True, False])
 def test_a_merchant_that_rejects_the_certificate_is_no_attack(is_trusted):
     mesh = Mesh(services=[Service(port=443, tls="tls")]).up()
     settings = {} if is_trusted else {"tls": ssl.create_default_context()}
     answers = paced(7, 15, lambda n: mesh.client("100.64.9.9", **settings).ask_once(key=f"pay-{n}"))
     require(all((answer.status == 200) == is_trusted for answer in answers), tally(answers))
     line = first_line(mesh)
-    with excused_if("handshakes a second fail" in line and mesh.client("100.64.9.9").ask_once().status == 200):
-        assert "attack" not in line
+    assert "attack" not in line
+    assert is_trusted or "handshakes a second fail" in line
+    assert mesh.client("100.64.9.9").ask_once().status == 200

@@ -37,6 +37,7 @@ TEST(RequestRules, ErrorsNameTheCauseAndNoCredential) {
       {"path v1", "begins with /"},
       {"path /a?b=1", "has no ?"},
       {"path /a/../b", "'..'"},
+      {"path /a%2Ab", "any text"},
       {"path /a path /b", "twice"},
       {"method GET,POST", "not one method"},
       {"header a \"b", "closing double quote"},

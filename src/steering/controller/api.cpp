@@ -255,7 +255,7 @@ class Api {
                                  const http::Request&, http::Respond respond) {
                                Leader* leader = api.leader_or_refuse(respond);
                                if (leader == nullptr) return;
-                               auto refusal = refuse ? refuse(leader->imported()) : std::nullopt;
+                               auto refusal = refuse ? refuse(leader->imported(), leader->doubted()) : std::nullopt;
                                respond(refusal ? std::move(*refusal) : Response::json(read(*leader)));
                              });
   }
@@ -340,7 +340,7 @@ void add_routes(Services& services, std::function<Leader*()> find_leader) {
   api.add_read("/v1/steering/plan", export_with_machines, services.refuse_export);
   api.add_command("/v1/steering/plan", import_with_machines);
   api.add_command("/v1/steering/mode", [](Leader& leader, const Json& body) {
-    leader.scheduler().set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
+    leader.set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
   });
   api.add_command("/v1/steering/pin", [](Leader& leader, const Json& body) {
     pin(leader.scheduler(), body, parse_action(body.at("lever").get<std::string>()));

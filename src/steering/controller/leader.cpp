@@ -157,6 +157,8 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
   if (!stored.is_null()) {
     generation_ = stored.at("generation");
     imported_ = {stored.value("imported_in_term", std::uint64_t{})};
+    doubted_ = {stored.value("doubted_in_term", std::uint64_t{})};
+    if (stored.value("founded_ms", founded_ms_) != founded_ms_) doubted_ = term_;
   }
   list_machines(now);
   commit();
@@ -165,6 +167,31 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
 void Leader::import(State plan, Instant now) {
   scheduler_->import(std::move(plan), now);
   imported_ = term_;
+  stamp_plan();
+}
+
+void Leader::set_mode(Mode mode) {
+  scheduler_->set_mode(mode);
+  stamp_plan();
+}
+
+void Leader::stamp_plan() {
+  scheduler_->stamp_plan();
+  lost_modes_.clear();
+}
+
+/// The mode is the whole mesh's, so it takes the word of most sites.
+void Leader::recall_mode(SiteIndex site, const wire::Orders& orders) {
+  const std::string& name = layout_->sites[site].name;
+  const Stamp stamp = stamp_of(stamps_of(orders), kPlan);
+  if (!are_for(orders, name) || stamp <= stamp_of(scheduler_->stamps(site), kPlan) ||
+      orders.mode() > static_cast<std::uint32_t>(Mode::frozen))
+    return;
+  lost_modes_[name] = {stamp, static_cast<Mode>(orders.mode())};
+  if (2 * lost_modes_.size() <= sites_.size()) return;
+  const auto latest = std::ranges::max_element(lost_modes_, {}, [](const auto& entry) { return entry.second; });
+  scheduler_->set_mode(latest->second.second);
+  doubted_ = term_;
 }
 
 Leader::~Leader() {
@@ -194,6 +221,7 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   SiteOverrides overrides = read_overrides(report.orders(), machines.site());
   if (has_closed_sites_drain(report.orders(), scheduler_->state()))
     overrides.drained = scheduler_->state().drained[*site];
+  recall_mode(*site, report.orders());
   if (scheduler_->recall(*site, overrides, now)) {
     spdlog::warn("steering: the store had lost commands for {}; keeping its drain and pins",
                  configured->site);
@@ -333,13 +361,15 @@ void Leader::write() {
   });
   services_.writer.run(
       [state = scheduler_->state(), layout = layout_, addresses = addresses_, generation = generation_,
-       imported = imported_, now = written_at_, wall = unix_seconds()] {
+       imported = imported_, doubted = doubted_, founded_ms = founded_ms_, now = written_at_, wall = unix_seconds()] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["stored_at"] = wall;
         saved["next_store_s"] = to_seconds(storing_interval(state, now) + 2s);
         saved["addresses"] = addresses;
         saved["generation"] = generation;
         saved["imported_in_term"] = imported.value;
+        saved["doubted_in_term"] = doubted.value;
+        saved["founded_ms"] = founded_ms;
         return dump_within(std::move(saved), store::kMaxWriteBytes);
       },
       lifetime_.guard([this, finish = std::move(finish)](Outcome<std::string> text) mutable {
@@ -355,6 +385,7 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   orders.set_term(term_.value);
   orders.set_founded_ms(founded_ms_);
   orders.set_names_every_link(true);
+  orders.set_mode(static_cast<std::uint32_t>(scheduler_->mode()));
   for (const auto& [subject, stamp] : scheduler_->stamps(site)) {
     wire::Stamp& sent = (*orders.mutable_stamps())[subject];
     sent.set_term(stamp.term);

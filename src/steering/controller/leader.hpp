@@ -14,7 +14,7 @@ namespace seawall::steering {
 constexpr std::string_view kStateKey = "steering/state";
 
 /// The answer to a call for an export, if the store may have lost the plan since it was last imported.
-using RefuseExport = std::function<std::optional<http::Response>(store::Term imported)>;
+using RefuseExport = std::function<std::optional<http::Response>(store::Term imported, store::Term doubted)>;
 
 /// What outlives a term. Storing has a thread of its own, so that it never waits for a search.
 struct Services {
@@ -39,10 +39,13 @@ class Leader {
   void reconfigure(Instant now);
 
   Scheduler& scheduler() { return *scheduler_; }
+  void set_mode(Mode mode);
   /// Takes an exported plan. Throws InputError for a bad one.
   void import(State plan, Instant now);
   /// The term in which that last happened.
   [[nodiscard]] store::Term imported() const { return imported_; }
+  /// The last term in which the store was found to be forced, or to lack a mode or an import.
+  [[nodiscard]] store::Term doubted() const { return doubted_; }
   /// By SiteIndex.
   [[nodiscard]] const std::vector<SiteMachines>& sites() const { return sites_; }
   [[nodiscard]] const MachineNames& drained_machines() const { return scheduler_->state().drained_machines; }
@@ -52,6 +55,8 @@ class Leader {
   void commit(std::function<void(bool)> done = {});
 
  private:
+  void stamp_plan();
+  void recall_mode(SiteIndex site, const wire::Orders& orders);
   void list_machines(Instant now);
   void note_signs_of_life(Instant now);
   /// Returns when any of its machines was last heard.
@@ -64,6 +69,8 @@ class Leader {
   store::Term term_;
   std::uint64_t founded_ms_;
   store::Term imported_;
+  store::Term doubted_;
+  std::map<std::string, std::pair<Stamp, Mode>> lost_modes_;  // By the site that remembered it.
   std::shared_ptr<const Layout> layout_;  // With every machine in service, unlike the scheduler's.
   Addresses addresses_;                   // Of that layout.
   std::vector<SiteMachines> sites_;
