@@ -7,7 +7,8 @@ constexpr Duration kReportGoodFor = 3s;
 /// A connection that a full link has stalled ends within this many seconds.
 constexpr size_t kSamplesAfterLoss = 90;
 constexpr size_t kMostListed = 100;
-/// Fewer failed handshakes a second do a gateway no harm, and are likelier from clients that are set up wrongly.
+/// Fewer failed handshakes a second do a gateway no harm, and are likelier from clients that are set up
+/// wrongly.
 constexpr double kLeastHandshakeFlood = 100;
 
 /// The filter's verdicts that an attack causes, with their vectors. SYNs are worked out apart.
@@ -141,7 +142,8 @@ Sample Meter::sample(Instant now) {
     has_routes |= node.last.may_announce;
     // Those clients are no bots.
     const auto failed = node.rates.totals.find("failed_handshakes");
-    if (failed != node.rates.totals.end() && (node.last.has_bad_certificate || failed->second < kLeastHandshakeFlood))
+    if (failed != node.rates.totals.end() &&
+        (node.last.has_bad_certificate || failed->second < kLeastHandshakeFlood))
       rates["unused"] -= failed->second;
   }
   // Steering counts clients that have no route as late, but no link is to blame.

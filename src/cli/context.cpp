@@ -137,7 +137,7 @@ http::Json Context::call_local(const std::string& method, const std::string& pat
 
 void Context::save(const std::string& file, std::string_view text) const {
   if (file == "-") return fmt::print("{}", text);
-  struct stat old {};
+  struct stat old{};
   write_file(file, text, ::stat(file.c_str(), &old) == 0 ? 0600 | (old.st_mode & 0066) : 0644);
   print({{"file", file}}, [] {});
 }

@@ -126,7 +126,9 @@ std::optional<http::Response> ControllerEnd::refuse_export(store::Term imported,
   const api::Routes& routes = shell_->routes();
   if (auto refusal = routes.refuse_backup()) return refusal;
   const stored::State& state = routes.leader()->state();
-  if (state.lost_in_term() <= imported.value && doubted.value <= std::max(imported.value, state.accepted_in_term())) return std::nullopt;
+  if (state.lost_in_term() <= imported.value &&
+      doubted.value <= std::max(imported.value, state.accepted_in_term()))
+    return std::nullopt;
   return http::Response::error(
       409,
       "the store may have lost its plan, and gives no export until `seawall steering import`; "

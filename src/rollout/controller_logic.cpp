@@ -110,7 +110,10 @@ void ControllerLogic::lead(Recovered recovered) {
       state.set_on_hold(true);
       state.set_lost_in_term(term_->value);
     }
-    if (is_accepted) note_checked(state, first_term);
+    if (is_accepted) {
+      note_checked(state, first_term);
+      state.set_proven_in_term(first_term.value);
+    }
     // A deposed leader sees the same, but its write fails.
     const auto on_skipped = [this, term = term_, is_lost, head = state.head()] {
       if (is_lost) {
@@ -143,6 +146,7 @@ void ControllerLogic::judge_claims(Instant now) {
   const stored::State& state = leader_->state();
   is_replaced_ = claims_.show_loss(state);
   if (is_replaced_ || leader_->is_on_hold()) return;
+  if (!leader_->is_proven() && claims_.are_proof(state)) leader_->note_proven();
   if (!leader_->is_checked()) {
     if (claims_.are_enough(state)) leader_->note_checked();
     return;

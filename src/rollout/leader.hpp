@@ -53,6 +53,9 @@ class Leader {
   void accept_loss() { writer_.accept_loss(); }
   /// Call once enough nodes have been heard, and have nothing that the log lacks.
   void note_checked() { writer_.note_checked(); }
+  /// Likewise once their word is enough for a backup.
+  void note_proven() { writer_.note_proven(); }
+  [[nodiscard]] bool is_proven() const { return state().proven_in_term() == first_term_.value; }
 
   /// Whether that has happened since the store last started from a disk. Until then nothing is sent.
   [[nodiscard]] bool is_checked() const { return rollout::is_checked(state(), first_term_); }

@@ -6,6 +6,10 @@ namespace {
 /// Every write of the state carries them. A node that is further behind is judged by its number alone.
 constexpr int kSpellsKept = 32;
 
+bool was_just_founded(const store::Epoch& epoch) {
+  return epoch.founded_ms != 0 && epoch.founded_ms == epoch.resumed_ms;
+}
+
 }  // namespace
 
 store::Term term_of(const stored::State& state, Version version) {
@@ -40,9 +44,13 @@ void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
 }
 
 void Claims::hear(NodeId node, const wire::Ask& ask) {
+  const bool came_with_rules = claims_.contains(node) ? claims_[node].came_with_rules
+                                                      : ask.received() != 0 || ask.once_received() != 0;
   claims_[node] = {{{ask.received()}, {ask.received_term()}},
                    {{ask.once_received()}, {ask.once_received_term()}},
-                   ask.in_service(), ask.has_unvouched_s() ? std::optional(ask.unvouched_s()) : std::nullopt};
+                   ask.in_service(),
+                   ask.has_unvouched_s() ? std::optional(ask.unvouched_s()) : std::nullopt,
+                   came_with_rules};
 }
 
 Claims::Claim Claims::claim_of(NodeId node) const {
@@ -63,11 +71,23 @@ bool Claims::are_enough(const stored::State& state) const {
       std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
   if (was_just_forced) return with_rules == gateways_.size();
   if (2 * heard <= gateways_.size() && 2 * with_rules < gateways_.size()) return false;
-  const bool was_just_founded = epoch_.founded_ms != 0 && epoch_.founded_ms == epoch_.resumed_ms;
-  if (heard == gateways_.size() || was_just_founded) return true;
+  if (heard == gateways_.size() || was_just_founded(epoch_)) return true;
   // What was acknowledged without these gateways had reached every site.
   return std::ranges::any_of(sites_, is_heard) &&
          std::ranges::none_of(sites_, [&](NodeId site) { return knows_more(site, state); });
+}
+
+bool Claims::are_proof(const stored::State& state) const {
+  if (was_just_founded(epoch_) && !epoch_.replaces_another()) return true;
+  const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
+  const auto objects = [&](NodeId id) { return knows_more(id, state); };
+  const auto agrees = [&](NodeId id) { return claim_of(id).came_with_rules && !objects(id); };
+  const auto heard = std::ranges::count_if(gateways_, is_heard);
+  if (heard == std::ssize(gateways_) && std::ranges::all_of(sites_, is_heard)) return true;
+  if (2 * heard <= std::ssize(gateways_) &&
+      2 * std::ranges::count_if(gateways_, agrees) < std::ssize(gateways_))
+    return false;
+  return std::ranges::count_if(sites_, agrees) > std::ranges::count_if(sites_, objects);
 }
 
 bool Claims::is_foreign(Stamp stamp, const stored::State& state) const {

@@ -35,6 +35,9 @@ class Claims {
   /// and none that remembers more. A store that was just forced needs most sites' leases, or every gateway's
   /// rules.
   [[nodiscard]] bool are_enough(const stored::State& state) const;
+  /// Whether a backup may replace the last one, for which nobody's payments wait. A version may have reached
+  /// only gateways or only sites, so it needs the word of both, or of every node.
+  [[nodiscard]] bool are_proof(const stored::State& state) const;
   /// Whether that node has a version that the log lacks. What a site only remembers is left out, since a
   /// skip for its sake would hide the loss from the nodes that are yet to return.
   [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;
@@ -53,6 +56,7 @@ class Claims {
     Stamp once_received;
     bool in_service = false;
     std::optional<std::uint32_t> unvouched_s;
+    bool came_with_rules = false;  ///< Those that we have since sent it prove nothing.
   };
 
   [[nodiscard]] Claim claim_of(NodeId node) const;

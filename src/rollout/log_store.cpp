@@ -210,6 +210,7 @@ void LogWriter::advance(Version released, Version acknowledged, ClockReading clo
 void LogWriter::resume() {
   if (next_.on_hold()) next_.set_skipped_to(next_.head());
   next_.set_on_hold(false);
+  note_proven();
   note_checked();
 }
 
@@ -224,6 +225,10 @@ void LogWriter::note_checked() {
   write_next();
 }
 
+void LogWriter::note_proven() {
+  next_.set_proven_in_term(first_term_.value);
+}
+
 void LogWriter::write_next() {
   while (has_erased_leftovers_ && flights_.size() < kMaxFlights) {
     store::Write write;
@@ -233,7 +238,9 @@ void LogWriter::write_next() {
     const bool state_is_due =
         next_.released() != stored_.released() || next_.on_hold() != stored_.on_hold() ||
         next_.checked_in_term() != stored_.checked_in_term() || next_.snapshot() != stored_.snapshot() ||
-        next_.lost_in_term() != stored_.lost_in_term() || next_.accepted_in_term() != stored_.accepted_in_term() ||
+        next_.lost_in_term() != stored_.lost_in_term() ||
+        next_.proven_in_term() != stored_.proven_in_term() ||
+        next_.accepted_in_term() != stored_.accepted_in_term() ||
         next_.clock_s() >= stored_.clock_s() + (clock_times_rules_ ? 1 : kIdleStep);
     if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
     send(std::move(write));

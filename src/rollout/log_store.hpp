@@ -70,6 +70,7 @@ class LogWriter {
   void accept_loss();
   /// Records that the log has been checked against the other nodes.
   void note_checked();
+  void note_proven();
 
   [[nodiscard]] bool has_written() const { return has_erased_leftovers_; }
   [[nodiscard]] bool has_stored_resumption() const {

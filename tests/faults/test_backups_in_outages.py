@@ -57,18 +57,19 @@ def test_a_store_that_missed_only_steering_commands_keeps_the_mode_and_spares_th
     mesh.must("steering export plan.json")
 
 
-def test_a_forced_store_exports_no_plan_until_it_is_accepted_although_no_site_is_up():
+def test_a_forced_store_exports_no_plan_until_it_is_accepted_although_no_site_remembers():
     mesh = Mesh().up()
     take_a_snapshot_of_the_controller(mesh)
     mesh.must("steering mode frozen")
     mesh.must("steering export plan.json")
-    mesh.kill("c-1", "s1")
+    mesh.kill("c-1")
+    mesh.kill("s1", wipe=True)
     sh("rm -rf state-c-1; mv snapshot state-c-1")
     mesh.start("c-1", words="--force-store")
+    mesh.start("s1")
     require(until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 40), "the rules are in doubt too")
     assert until(lambda: mesh.ctl("steering export plan.json").code == 2, 15)
     assert "frozen" in Path("plan.json").read_text()
-    mesh.start("s1")
     mesh.must("rules resume")
     assert until(lambda: mesh.ctl("steering export new.json").code == 0, 15)
 

@@ -64,7 +64,8 @@ def test_an_old_disk_gives_no_backup_on_the_word_of_a_gateway_that_was_away(site
     mesh.ctl("rules backup rules.txt")
     mesh.start("a1")
     with excused_if(until(lambda: "ON HOLD" in mesh.ctl("rules status").text, 30)):
-        assert enforced == 0 and "11.0.0.2" in Path("rules.txt").read_text()
+        assert enforced == 0
+    assert "11.0.0.2" in Path("rules.txt").read_text()
     mesh.must("rules restore rules.txt")
     assert until(lambda: mesh.local("s1", "/v1/lease")["enforced"] > newest, 20)
 

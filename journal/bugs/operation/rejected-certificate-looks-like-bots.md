@@ -4,6 +4,8 @@
 
 **Cause.** A failed handshake counts as an unused connection. `attacks::Meter` discounts those only if the gateway itself sees a flaw in a certificate.
 
-**Fix.** It is not fixed yet.
+**Fix.** Under 100 failed handshakes a second at a gateway are no attack. They hold no room, and status names them anyway when they outnumber the requests.
 
-**Test.** `test_a_merchant_that_rejects_the_certificate_is_no_attack` in `tests/faults/test_status_mistakes.py` is expected to fail.
+**Cost.** Bots that only fail handshakes, and so slowly, open no report.
+
+**Test.** `test_a_merchant_that_rejects_the_certificate_is_no_attack` in `tests/faults/test_status_mistakes.py`.

@@ -10,6 +10,7 @@ What a site remembers never counts in the store's favour, since it may have been
 **Cost.** A site writes one small file, at most once a second. After a power cut that leaves a gateway and every site down, changes and backups wait for a site.
 
 **Open.** The first site to return may have lost its disk as well. No node that is up then knows of the version, so this looks just like a power cut that took one gateway for good. Waiting for every gateway would keep that mesh dark.
-The loss is noticed when the gateway returns.
+The nodes that are up hold the same bytes in both cases, so no check can serve in one and wait in the other. The site therefore starts on the old version, and the loss is noticed when the gateway returns.
+Backups [do wait](backup-before-the-witness-returns.md), so the rule is no longer lost.
 
 **Test.** `test_an_old_disk_gives_no_backup_on_the_word_of_a_gateway_that_was_away` in `tests/faults/test_rule_holds.py`. Its case `only_an_absent_gateway_knows` is expected to fail.

@@ -4,6 +4,8 @@
 
 **Cause.** A restore [takes the backup's age off each rule](restore-revives-expired-rules.md), and the lost store cannot say how much of that was an outage. A feed that was renewed after the backup would be lifted in the same way, until its next sync.
 
-**Open.** No fix was tried. It would need the sites to say which of the rules they still enforce.
+**Fix.** Each site tells how long ago the controllers last vouched for its rules. A store on hold vouches for nothing, so a restore leaves the shortest such time out of the backup's age.
 
-**Test.** `test_a_restore_keeps_a_block_whose_time_stood_still` in tests/faults/test_backups_in_outages.py, which is expected to fail.
+**What is left.** An outage still counts if it ended before the store was lost, or if every site has restarted since.
+
+**Test.** `test_a_restore_keeps_a_block_whose_time_stood_still` in tests/faults/test_backups_in_outages.py.

@@ -6,6 +6,7 @@
 
 **Fix.** A gateway that has missed a message is sent [all the meters](restart-renews-allowances.md) once it is back.
 
-**What is left.** If both sides spent during the cut, each ends with the larger count, and not the sum.
+**What is left.** If both sides spent during the cut, each ends with the larger count, and not the sum. The sum would need a count for each gateway in every meter, which was not tried.
+The test `spent_on_both_sides` is expected to fail.
 
 **Test.** tests/faults/test_limits_after_partitions.py.

@@ -114,8 +114,11 @@ std::optional<http::Response> Routes::refuse_backup() const {
     return http::Response::error(
         409, "the store has lost its rules, and gives no backup until `seawall rules restore` or `resume`");
   }
-  if (leader()->is_checked()) return std::nullopt;
-  return http::Response::error(503, kMayHaveLostRules);
+  if (!leader()->is_checked()) return http::Response::error(503, kMayHaveLostRules);
+  if (leader()->is_proven()) return std::nullopt;
+  return http::Response::error(503,
+                               "a gateway or site that is down may know of rules that the store lacks; start "
+                               "it, or run `seawall rules resume`");
 }
 
 http::Json summarise(const Leader& leader) {

@@ -171,7 +171,8 @@ void restore(const Routes& routes, const Call& call) {
   const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
   submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body,
-                          authority = routes.node().authority(), warning = reply.warning, stopped_at = std::time(nullptr) - routes.logic().standstill_s()] {
+                          authority = routes.node().authority(), warning = reply.warning,
+                          stopped_at = std::time(nullptr) - routes.logic().standstill_s()] {
     const std::string file = rules::expand_backup(body);
     Edit edit = rules::read_backup(file, stopped_at);
     edit.force = options.force;

@@ -255,7 +255,8 @@ class Api {
                                  const http::Request&, http::Respond respond) {
                                Leader* leader = api.leader_or_refuse(respond);
                                if (leader == nullptr) return;
-                               auto refusal = refuse ? refuse(leader->imported(), leader->doubted()) : std::nullopt;
+                               auto refusal =
+                                   refuse ? refuse(leader->imported(), leader->doubted()) : std::nullopt;
                                respond(refusal ? std::move(*refusal) : Response::json(read(*leader)));
                              });
   }

@@ -189,7 +189,8 @@ void Leader::recall_mode(SiteIndex site, const wire::Orders& orders) {
     return;
   lost_modes_[name] = {stamp, static_cast<Mode>(orders.mode())};
   if (2 * lost_modes_.size() <= sites_.size()) return;
-  const auto latest = std::ranges::max_element(lost_modes_, {}, [](const auto& entry) { return entry.second; });
+  const auto latest =
+      std::ranges::max_element(lost_modes_, {}, [](const auto& entry) { return entry.second; });
   scheduler_->set_mode(latest->second.second);
   doubted_ = term_;
 }
@@ -361,7 +362,8 @@ void Leader::write() {
   });
   services_.writer.run(
       [state = scheduler_->state(), layout = layout_, addresses = addresses_, generation = generation_,
-       imported = imported_, doubted = doubted_, founded_ms = founded_ms_, now = written_at_, wall = unix_seconds()] {
+       imported = imported_, doubted = doubted_, founded_ms = founded_ms_, now = written_at_,
+       wall = unix_seconds()] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["stored_at"] = wall;
         saved["next_store_s"] = to_seconds(storing_interval(state, now) + 2s);

@@ -41,7 +41,8 @@ bool lacks_commands(const wire::Orders& orders, const wire::Orders& heard, const
   if (!are_for(heard, orders.site())) return false;
   return std::ranges::any_of(stamps_of(heard), [&, stamps = stamps_of(orders)](const auto& entry) {
     const auto& [subject, stamp] = entry;
-    return (subject == kDrain || subject == drain_of(machine) || orders.actions().contains(subject) || (subject == kPlan && orders.has_mode())) &&
+    return (subject == kDrain || subject == drain_of(machine) || orders.actions().contains(subject) ||
+            (subject == kPlan && orders.has_mode())) &&
            stamp_of(stamps, subject) < stamp;
   });
 }
