@@ -6,14 +6,10 @@ import pytest
 
 from rig.mesh import Mesh
 from rig.network import cut, heal
-from rig.open_bug import excused_if
 from rig.shell import require, sh, until
 
 RULE = "11.0.0.2"
-
-
-def witness_returns(cause):
-    return pytest.mark.parametrize("order", ["witness_first", pytest.param("witness_last", marks=pytest.mark.open_bug(cause))])
+EITHER_ORDER = pytest.mark.parametrize("order", ["witness_first", "witness_last"])
 
 
 def add_and_back_up(mesh):
@@ -44,11 +40,10 @@ def recover(mesh, witness, order, bring_back_the_other):
     require(until(lambda: "ON HOLD" in mesh.ctl("rules status").text, 30), "the loss was never noticed")
     mesh.must("rules restore rules.txt")
     rules = mesh.must("rules list")
-    with excused_if("11.0.0.1" in rules):
-        assert RULE in rules
+    assert "11.0.0.1" in rules and RULE in rules
 
 
-@witness_returns("a forced store needs only the gateways that are still in mesh.toml, and no site")
+@EITHER_ORDER
 def test_a_rule_survives_the_removal_of_a_lost_origin(order):
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, controllers=3).up()
     mesh.must("rules add drop 11.0.0.1")
@@ -63,7 +58,7 @@ def test_a_rule_survives_the_removal_of_a_lost_origin(order):
     recover(mesh, "s1", order, lambda: mesh.start("b1"))
 
 
-@witness_returns("no site is asked once every gateway is heard, though a rule can be acknowledged without any gateway")
+@EITHER_ORDER
 def test_a_rule_that_every_gateway_missed_survives_an_old_disk(order):
     mesh = mesh_with_a_snapshot()
     mesh.kill("a1")
@@ -74,7 +69,7 @@ def test_a_rule_that_every_gateway_missed_survives_an_old_disk(order):
     recover(mesh, "s1", order, lambda: mesh.start("a1"))
 
 
-@witness_returns("sites without a lease vouch for a store that was not forced")
+@EITHER_ORDER
 def test_a_rule_that_a_cut_off_site_missed_survives_an_old_disk(order):
     mesh = mesh_with_a_snapshot()
     cut("s1")
