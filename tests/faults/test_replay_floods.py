@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from rig.application import pay
-from rig.client import ANONYMOUS, tally
+from rig.client import tally
 from rig.mesh import Mesh, Service
 from rig.network import SERVICE
 from rig.open_bug import excused_if
