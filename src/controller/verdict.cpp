@@ -39,6 +39,8 @@ std::set<std::string> describe_invalid_certificates(const Nodes& nodes) {
         sentences.insert(fmt::format("the certificate of {} has expired", entry.key()));
       if (field<std::string>(entry.value(), "/flaw", "") == "is not valid yet")
         sentences.insert(fmt::format("the certificate of {} is not valid yet", entry.key()));
+      if (field<bool>(entry.value(), "/fits_no_host", false))
+        sentences.insert(fmt::format("the certificate of {} is for none of its hosts", entry.key()));
       if (field<bool>(entry.value(), "/client_ca_expired", false))
         sentences.insert(fmt::format("the client_ca of {} has expired", entry.key()));
     }

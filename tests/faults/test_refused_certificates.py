@@ -2,12 +2,10 @@
 import pytest
 
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import require, sh, until
 
 
-@pytest.mark.parametrize("name", ["pay.example", pytest.param("other.example", marks=pytest.mark.open_bug(
-    "the verdict ignores a certificate that lacks the service's hosts"))])
+@pytest.mark.parametrize("name", ["pay.example", "other.example"])
 def test_waiting_succeeds_only_if_the_certificate_is_for_the_service(name):
     mesh = Mesh(services=[Service(port=443, tls="tls", lines='hosts = ["pay.example"]')]).up()
     sh("openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 30 -subj /CN=renewed "
@@ -17,5 +15,4 @@ def test_waiting_succeeds_only_if_the_certificate_is_for_the_service(name):
     mesh.start("a1")
     code, text = mesh.ctl("status --wait 20")
     is_served = until(lambda: mesh.ask(key="pay").status == 200, 5, 0.5)
-    with excused_if("is not for pay.example" in text):
-        assert is_served or code != 0
+    assert is_served or code != 0

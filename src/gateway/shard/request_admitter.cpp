@@ -218,12 +218,12 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     const bool takes_detour = screened_.kind == admission::Decision::Kind::detour;
     // The host would take a claim that is still being made for a running request, so a detour waits for it.
     if (!claiming_ && takes_detour) return take_detour(screened_);
+    service_ = query.service;
     if (!query.keyed || claim_) return ask_permit();
     // One whose time is up already is admission's to judge, once its key is claimed.
     deadline_ = screened_.deadline;
     if (deadline_ > now) admitter_.watch(*this);
     if (claiming_) return;
-    service_ = query.service;
     keyed_ = std::move(*query.keyed);
     is_partial_ = query.long_body;
     is_early_ = false;

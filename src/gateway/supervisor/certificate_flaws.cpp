@@ -31,6 +31,7 @@ CertificateFlaws::CertificateFlaws(const std::vector<proxy::CertifiedKey>& keys,
   for (const std::string& host : service.hosts()) {
     if (!proxy::cover(keys, host)) missing_hosts_.push_back(host);
   }
+  fits_no_host_ = !missing_hosts_.empty() && std::ssize(missing_hosts_) == service.hosts_size();
 }
 
 std::vector<std::string> CertificateFlaws::all() const {

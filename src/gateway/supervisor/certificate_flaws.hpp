@@ -17,11 +17,14 @@ class CertificateFlaws {
   [[nodiscard]] std::vector<std::string> all() const;
   /// Empty if nothing is wrong.
   [[nodiscard]] std::string first() const;
+  /// Whether the service lists host names, and the certificates are for none of them.
+  [[nodiscard]] bool fits_no_host() const { return fits_no_host_; }
 
  private:
   std::time_t start_ = 0;
   std::time_t expiry_ = std::numeric_limits<std::time_t>::max();
   std::vector<std::string> missing_hosts_;
+  bool fits_no_host_ = false;
 };
 
 /// Throws InputError if a certificate in `next` has a flaw from which the one that it replaces is free.

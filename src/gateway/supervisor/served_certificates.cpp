@@ -24,6 +24,7 @@ http::Json ServedCertificates::status() const {
     services[name] = {{"serial", served.serials},
                       {"expires_unix_s", served.validity.expiry},
                       {"flaw", served.flaws.first()},
+                      {"fits_no_host", served.flaws.fits_no_host()},
                       {"client_ca_expired", served.client_ca_expiry < std::time(nullptr)},
                       {"overdue", std::time(nullptr) >= served.validity.overdue}};
   }

@@ -378,17 +378,21 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   bool host_was_heard = true;
   // A request that cannot be repeated is sent only to a host that has just shown itself alive.
   const bool may_repeat = keyed_ && !request_.is_long() && !is_guest();
+  Duration word_took{};  // which says nothing of the host's room
   {
     Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
     bool has_room = false;
     const auto on_placed = [&](Placed placed) {
       if (history_.turn != nullptr && placed != Placed::more && !std::exchange(has_room, true) &&
-          Clock::now() - asked_ >= kSlowDetour)
+          Clock::now() - asked_ - word_took >= kSlowDetour)
         history_.turn->on_shortage();
       pass_turn(placed);
     };
-    if (!may_repeat)
-      trouble = co_await detour.await_host(std::max(asked_ + kTimeToConnect, Clock::now() + kTimeForWord));
+    if (!may_repeat) {
+      const Instant began = Clock::now();
+      trouble = co_await detour.await_host(std::max(asked_ + kTimeToConnect, began + kTimeForWord));
+      if (!trouble) word_took = std::min(Clock::now() - began, kTimeForWord);
+    }
     if (!trouble) trouble = co_await detour.run(std::bind_front(&Exchange::withholds, this), on_placed);
     host_was_heard = detour.host_was_heard();
     note_result(detour.outcome(), trouble);
@@ -407,7 +411,7 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   // A guest may not wait for a place at its host, so after two hosts it waits for one at home.
   const bool may_return = !refused_by_ || (trouble->refusal == Refusal::gateway_busy && !stays_home_);
   if (lacked_room && may_return && !request_.is_long() && !is_guest() &&
-      Clock::now() - asked_ < kEarlyRefusal) {
+      Clock::now() - asked_ - word_took < kEarlyRefusal) {
     stays_home_ = refused_by_.has_value();
     refused_by_ = route.host;
     co_return co_await ask_again(false);
