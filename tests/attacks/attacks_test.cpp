@@ -276,8 +276,10 @@ TEST_F(Attacks, AServiceWithFewRequestsIsNotCalmBetweenItsFailures) {
   play(30, {.requests = 0});
   EXPECT_THAT(troubles(), ElementsAre("the last requests to pay failed"));
   play(1, {.requests = 1});
-  play(30, {.requests = 0});
+  play(30, {.requests = 0, .connections = 0});
   EXPECT_THAT(troubles(), IsEmpty());
+  play(30, {.requests = 0});
+  EXPECT_THAT(troubles(), ElementsAre("500 connections a second lead to no response"));
 }
 
 TraitRates flooded(const std::string& trait, const std::string& value, double usual = 0,

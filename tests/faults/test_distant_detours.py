@@ -5,7 +5,6 @@ import pytest
 
 from rig.http2 import node, node_mesh
 from rig.network import spread
-from rig.open_bug import excused_if
 from rig.shell import sh
 
 SERVER = """require('http2').createServer((request, answer) => request.resume().on('end', () => {
@@ -25,10 +24,8 @@ const ask = head => new Promise(done => session.request(head).on('response', don
     for (const head of await Promise.all(heads.map(ask))) console.log(`${head[':status']} ${head['seawall-status'] || ''}`.trim());
     process.exit(); })();"""
 
-MISTAKEN = pytest.mark.open_bug("a detour's two round trips are taken for a wait for room")
 
-
-@pytest.mark.parametrize("round_trip", [0.08, pytest.param(0.3, marks=MISTAKEN)])
+@pytest.mark.parametrize("round_trip", [0.08, 0.3])
 def test_distance_is_not_taken_for_a_full_cap(round_trip):
     mesh = node_mesh(SERVER, origins={"a": ["a1"], "b": ["b1"]})
     sh("ip link add near netns b1 type veth peer name near netns app-b")
@@ -36,5 +33,4 @@ def test_distance_is_not_taken_for_a_full_cap(round_trip):
         sh(f"ip link set near up; ip route add {mesh.address[peer]} dev near src {mesh.address[host]}", host)
     spread(["b1"], 2 * round_trip)  # only what b1 sends is delayed
     labels = collections.Counter(node(CLIENT, mesh.address["a1"].rpartition(".")[2], seconds=30).splitlines())
-    with excused_if(set(labels) == {"200", "503 over_cap"}):
-        assert labels == {"200": 11}
+    assert labels == {"200": 11}

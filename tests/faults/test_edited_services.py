@@ -170,7 +170,8 @@ def test_show_and_resolve_follow_a_name_that_has_moved_and_spare_other_names():
 
 def test_force_keys_for_a_name_that_nobody_used_gives_up_no_other_names_keys():
     secure = {"port": 443, "tls": "tls"}
-    beta = Service("beta", lines=f'hosts = ["beta.example"]\nclient_ca = "{certificate("merchants", authority=True)}"', servers=(8082,), **secure)
+    beta = Service("beta", lines=f'hosts = ["beta.example"]\nclient_ca = "{certificate("merchants", authority=True)}"', servers=(8082,),
+                   port=443, tls="beta.example")
     mesh = Mesh(services=[Service(**secure), beta]).up()
     require(mesh.ask(key="order").status == 200, "the payment failed")
     for mesh.services in ([Service(**secure)], [Service(**secure), shop("pay.example", **secure)]):

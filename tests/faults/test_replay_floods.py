@@ -3,13 +3,10 @@ import json
 import time
 from pathlib import Path
 
-import pytest
-
 from rig.application import pay
 from rig.client import tally
 from rig.mesh import Mesh, Service
 from rig.network import SERVICE
-from rig.open_bug import excused_if
 from rig.shell import paced, require, sh, spawn
 
 SOURCE = "100.90.0.2"
@@ -56,8 +53,6 @@ def test_replays_of_a_short_response_make_nobody_late():
     assert on_time >= 57, labels
 
 
-@pytest.mark.open_bug("a replay takes no permit, and the usual work on its bytes is charged to nobody")
 def test_replays_of_a_long_response_make_nobody_late():
     on_time, labels = pay_beside_replays_of(27000)
-    with excused_if(all(label in ("200", "refused") or label.startswith("503") for label in labels)):
-        assert on_time >= 57, labels
+    assert on_time >= 57, labels

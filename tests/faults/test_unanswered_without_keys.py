@@ -4,11 +4,10 @@ import time
 import pytest
 
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import background, paced, require
 
 
-@pytest.mark.parametrize("is_keyed", [True, pytest.param(False, marks=pytest.mark.open_bug("only a keyed request notes its service"))])
+@pytest.mark.parametrize("is_keyed", [True, False])
 def test_status_counts_posts_that_hang(is_keyed):
     mesh = Mesh().up()
     clients = [mesh.client() for _ in range(24)]
@@ -16,5 +15,4 @@ def test_status_counts_posts_that_hang(is_keyed):
     background(paced, 2, 12, lambda n: clients[n].ask("/pay?delay=60", key=f"pay-{n}" if is_keyed else None, timeout=30))
     time.sleep(11)
     line = mesh.must("status").splitlines()[0]
-    with excused_if(line == "trial: calm"):
-        assert "unanswered for over 5 s by payments" in line
+    assert "unanswered for over 5 s by payments" in line

@@ -134,6 +134,9 @@ Task<std::optional<Trouble>> replay(Context& context, const Hider& hider, const 
   {
     HeldBytes held(context, request.address());
     if (!held.grow_to(2 * stored_bytes.size())) co_return Trouble{Refusal::gateway_busy};
+    // It takes no permit, so the cap does not bound how many bytes a source has fetched.
+    request.pace().charge_own_answer();
+    co_await PacedSearch(fiber, request).discard(stored_bytes.size());
     if (tail) request.hash_tail_up_to(tail->covered_bytes);
     if (const auto trouble = co_await request.skip_tail()) co_return trouble;
   }
