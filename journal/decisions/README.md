@@ -24,6 +24,7 @@ Each decision is current unless it is marked as superseded.
 - [Who gets a stored answer, and which answers are stored](ledger/who-gets-a-stored-answer.md) (partly superseded)
 - [One search for a request's key](ledger/one-search-for-keys.md)
 - [Nothing is said of a key until the voters have stored it](ledger/stored-before-believed.md)
+- [Double charges without a fix](ledger/double-charges-without-a-fix.md)
 
 ## The cap and fair admission
 

@@ -6,6 +6,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [An honest merchant was banned for 409s](ban-for-conflicts.md)
 - [Neither removing a ban nor listing a partner ended it](bans-that-could-not-be-lifted.md)
 - [The baseline was lost when all gateways restarted](baseline-is-lost-when-all-gateways-restart.md)
+- [One address makes others late with thousands of busy WebSockets](busy-connections-make-others-late.md)
 - [A late restart broke the cap if the gateway's disk had been full](cap-after-a-full-disk.md)
 - [A late or second restart beside a frozen process broke the cap](cap-after-a-late-restart.md)
 - [A partition from the application broke the cap](cap-after-partition.md)
@@ -63,6 +64,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [After an outage, full cores leave the cap unused and make refusals late (open)](recovery-on-full-cores.md)
 - [A ban that the operator had removed still reset its address](removed-ban-lasts.md)
 - [A renamed service can have twice its `max_in_flight`](rename-doubles-max-in-flight.md)
+- [During a rename, passthrough connections go to an origin without a server](renamed-links-go-to-a-closed-origin.md)
 - [Renaming an origin while adding a gateway passed its cap](renamed-origin-passes-its-cap.md)
 - [Replacing a gateway doubled the cap](replaced-gateway-doubles-cap.md)
 - [Replays shut the door of an idle origin](replays-shut-the-door.md)
@@ -72,6 +74,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [A service's limits passed too much, refused too early, and ranked nobody](service-limits-too-high-and-too-low.md)
 - [A shared address was refused by a gateway with sockets to spare (lessened, still open)](shared-address-refused-near-the-limit.md)
 - [An edit or a short pause let an origin exceed `max_connections`](siblings-links-are-forgotten.md)
+- [A server whose handlers hang keeps every place of `max_in_flight`](sick-server-keeps-every-place.md)
 - [A slow route can be refused below 1/(1+T) of the cap (open beside another service)](slow-route-refused-early.md)
 - [Streams waited for ports that would not come free](streams-wait-for-ports.md)
 - [Stuck handlers, or long-polls by POST, took every permit](stuck-handlers-keep-permits.md)

@@ -8,6 +8,7 @@ In these the fault lay in a test, a judge or a scenario.
 - [Health checks swamped the rig's own server](health-checks-swamp-the-rig.md)
 - [The judge timed a request that had not arrived](judge-misses-a-joined-segment.md)
 - [A test of lost withdrawals failed one run in five](lost-withdrawal-test-races-a-dead-end.md)
-- [Withheld cores failed the tests of the cap's use](stolen-cores-fail-the-use-of-the-cap.md)
+- [The independent check's server took a reset for an end](server-takes-a-reset-for-an-end.md)
+- [Withheld cores fail the tests that measure a rate (open)](stolen-cores-fail-the-use-of-the-cap.md)
 - [A flaky test: a stopped application answered](stopped-test-server-loses-its-port.md)
 - [Three shipped scenarios break promise 5](timeouts-in-three-scenarios.md)

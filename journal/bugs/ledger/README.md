@@ -24,6 +24,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One bad bit in a node's cached roster reached the whole mesh](damaged-roster-is-believed.md)
 - [A payment that ran before a declining status ran again](declining-statuses.md)
 - [A merchant's payment was refused for another merchant's equal key](derived-keys-pass-for-random.md)
+- [A renamed certificate's retry runs again if either attempt takes a detour](detour-loses-the-key-pair.md)
 - [A retry ran again after DNS moved its host away from a default service](dns-move-misses-its-keys.md)
 - [A gateway without answers refused keys at each change of voters](doubt-at-each-change-of-voters.md)
 - [A draining gateway would not vote, even to make a majority](draining-gateway-gives-up-vote.md)
@@ -39,7 +40,9 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Damaged stores of 0.1.0 were imported as if they had no keys](failed-imports-forget-keys.md)
 - [The follower of a redirect that was not stored was told to use a new key](follower-of-an-unstored-redirect-gets-422.md)
 - [The retry of a paid request was told to use a new key](follower-told-to-use-a-new-key.md)
+- [A key from a sandbox was refused at the live service](footprint-of-another-service.md)
 - [A payment that never ran was told that it had been answered](footprint-passes-for-a-response.md)
+- [A key that was used in a sandbox is refused at the live service](footprint-stops-another-service.md)
 - [A certified payment with two key headers ran again at another default](footprint-under-another-key-header.md)
 - [A `force-change` that the manual called safe charged twice](force-change-hides-a-second-obstacle.md)
 - [`force-keys` gave up keys that gateways could still find](force-keys-gives-up-too-much.md)
@@ -124,6 +127,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A payment behind a redirect runs again soon after it was resolved](resolved-step-outlives-its-redirects.md)
 - [A client that had paid behind a redirect, and started again, was told to use a new key](restart-behind-a-redirect-gets-422.md)
 - [With one controller down, restarting a second ended the store](restart-removes-own-vote.md)
+- [`ledger retire` said that a running ledger had not begun](retire-says-not-begun.md)
 - [A gateway brought back the roster of a lost store](roster-without-term.md)
 - [A key expired while its request was still running](running-key-expires.md)
 - [A key that was running at one service was refused at another](running-key-stops-another-service.md)

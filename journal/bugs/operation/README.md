@@ -12,11 +12,16 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [A JSON body within the limit froze a daemon](big-json-freezes-daemon.md)
 - [Status is calm while a passthrough server hangs up on everyone](calm-while-a-passthrough-server-hangs-up.md)
 - [Status is calm while a passthrough server answers nobody](calm-while-a-passthrough-server-is-silent.md)
+- [Status is calm while a rule stops every payment](calm-while-a-rule-stops-every-payment.md)
+- [Status is calm while the provider drops long packets](calm-while-an-uplink-drops-long-packets.md)
 - [Status says calm while the backhaul drops long packets](calm-while-long-packets-are-dropped.md)
 - [Status said calm while nobody could connect](calm-while-nobody-can-connect.md)
 - [Status was calm while payments hung beside a busier service](calm-while-one-service-hangs.md)
 - [Status is calm while every payment gets 421](calm-while-payments-are-misdirected.md)
+- [Status is calm while every POST without a key hangs](calm-while-posts-without-keys-hang.md)
 - [Status says calm while the provider drops every reply](calm-while-replies-are-dropped.md)
+- [Status is calm while every response stalls behind its head](calm-while-responses-stall.md)
+- [Status is calm with a certificate for another name](calm-with-a-certificate-for-another-name.md)
 - [Status was calm after `client_ca` had expired](calm-with-an-expired-client-ca.md)
 - [Status said calm while only peers had a route](calm-with-only-peers.md)
 - [`check` misjudges some access logs](check-misjudges-logs.md)

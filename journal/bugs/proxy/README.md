@@ -15,6 +15,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A gRPC call that was cancelled before the server's metadata ran on](calls-were-not-cancelled-before-metadata.md)
 - [A broken-off upload looked whole to a Node application, and its retry ran again](cancel-looked-like-the-end-of-a-body.md)
 - [Cancelled keyed streams blocked their HTTP/2 connection](cancelled-keyed-streams-blocked-their-connection.md)
+- [A cancelled upload gets later payments on its connection refused](cancelled-upload-keeps-its-turn.md)
 - [Checks kept a name that the application no longer accepted](checks-keep-a-refused-name.md)
 - [Some fields that name a client's address could be forged](client-address-in-other-fields.md)
 - [The application's complaint about a cut upload was stored](cut-upload-error-stored.md)
@@ -24,6 +25,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A client whose deadlines pass in a restart's hold is taken for a flooder](deadlines-in-a-hold-look-like-a-flood.md)
 - [A payment ran after its client had been told 503](declined-detour-runs-later.md)
 - [A detour went by one gateway's description](detour-trusts-one-gateway.md)
+- [A distant detour gets the requests behind it refused](distance-is-taken-for-a-full-cap.md)
 - [A failure of DNS stopped the service, and a deleted name did not](dns-failure-and-denial-look-alike.md)
 - [A failure of DNS could still pass for a denial](dns-failure-taken-for-denial.md)
 - [A clean stop cut a slow export that had no length](drain-cuts-an-answer-without-a-length.md)
@@ -52,12 +54,14 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A restart reset a busy HTTP/2 connection](hold-blocked-the-streams-it-waited-for.md)
 - [A half-closed link, or a client that read nothing, held a restart for 11 minutes](idle-clients-hold-up-restart.md)
 - [A burst crossed the idle close of an HTTP/2 server that sends no GOAWAY](idle-close-without-goaway.md)
+- [Java 17 fails its open requests when a gateway drains](java-fails-requests-at-a-goaway.md)
 - [A keyed gRPC call is cancelled 75 s after its client gives up](keyed-call-is-cancelled-behind-its-client.md)
 - [A killed worker's clients read end-of-file](killed-worker-ends-in-order.md)
 - [WebSockets and links whose clients were behind, or out of hearing, were reset](lagging-links-taken-for-idle.md)
 - [Refusals took 9 s when servers lost power](late-refusal-when-servers-are-off.md)
 - [Idle connections piled up at an HTTP/2 application until it took no more](lingering-connections-piled-up.md)
 - [A head that was too long for Jetty got 503](long-head-at-jetty-invites-retries.md)
+- [One address makes others late with long replays](long-replays-are-free.md)
 - [Any local user could fill a daemon's memory](loopback-bodies-fill-memory.md)
 - [An upload that was read whole and declined ran twice](lost-ping-frees-an-uploads-key.md)
 - [A payment lost its response after 100 interim responses](many-interim-responses.md)

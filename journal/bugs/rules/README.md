@@ -7,6 +7,8 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A gateway that had been away vouched for a forced store](absent-gateway-vouches-for-a-forced-store.md)
 - [A gateway that had been away vouched for an old disk](absent-gateway-vouches-for-an-old-disk.md)
 - [A retry of an applied write could get 429](applied-retry-gets-429.md)
+- [A backup ran before the only witness of a rule had returned](backup-before-the-witness-returns.md)
+- [A backup made a private file readable by all](backup-made-a-private-file-public.md)
 - [A backup on hold replaced the good one](backup-on-hold-overwrites-good-one.md)
 - [A fresh backup could not be restored](backup-with-too-long-a-lifetime.md)
 - [One bad bit at a gateway put the rule log on hold](bad-bit-in-a-gateways-version.md)
@@ -18,6 +20,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A site that was shut out did not say that it lacked a lease](cut-off-site-hides-its-lease.md)
 - [A decoy header or another spelling hid a blocked credential](decoy-hides-a-credential.md)
 - [A list's first entries were taken for titles](entries-taken-for-titles.md)
+- [An escaped star became a wildcard](escaped-star-becomes-a-wildcard.md)
 - [Each change of leader made expiry up to 5 s late](expiry-late-after-leader-change.md)
 - [`explain` said that a blocked address passes during a hold](explain-ignores-a-hold.md)
 - [An export half-way through a restore emptied the saved plan](export-half-way-through-a-restore.md)

@@ -17,6 +17,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [An import replaced the later pin of a site that was down](import-replaces-a-later-pin.md)
 - [A leader that reloaded let a held-back site announce](leader-forgets-held-back-sites.md)
 - [A machine's drain could take the last IPv6 route, or overload its site](machines-drain-skips-the-forecast.md)
+- [A store that missed only steering commands was trusted](mode-lost-with-a-forced-store.md)
 - [A machine from a drained site drained the whole site that it joined](moved-machine-drains-its-new-site.md)
 - [A change of leader delayed the baseline's return by up to five minutes](new-leader-reads-old-ages.md)
 - [A new site or link began with a withdrawal's penalty](new-site-cannot-be-relieved.md)
