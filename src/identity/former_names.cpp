@@ -20,21 +20,36 @@ bool has_service(const MeshConfig& mesh, const std::string& name) {
   return std::ranges::count(mesh.services, name, &Service::name) > 0;
 }
 
+/// What ties a service to an earlier one, the weakest first.
+enum class Tie : std::uint8_t { none, servers, clients, name };
+
 /// A service without keys needs no `former_name`. It is known by having taken over the other's clients or
 /// servers.
-bool succeeds(const MeshConfig& next, const Service& service, const MeshConfig& earlier, const Service& old) {
+Tie tie_of(const MeshConfig& next, const Service& service, const MeshConfig& earlier, const Service& old) {
   const std::string stated = config::key_settings(next, service.name).former_name;
   if (service.name == old.name ||
       (stated == old.name && stated != config::key_settings(earlier, service.name).former_name))
-    return true;
-  if (has_service(earlier, service.name) || has_service(next, old.name)) return false;
+    return Tie::name;
+  if (has_service(earlier, service.name) || has_service(next, old.name)) return Tie::none;
   const auto has_its_servers = [&](const config::Origin& origin) {
     const config::Origin* before = earlier.find_origin(origin.name);
     return before != nullptr && before->applications.at(old.name) == origin.applications.at(service.name);
   };
-  return std::ranges::any_of(next.origins, has_its_servers) ||
-         (service.endpoint == old.endpoint &&
-          config::share_a_host(config::clients_of(next, service), config::clients_of(earlier, old)));
+  if (service.endpoint == old.endpoint &&
+      config::share_a_host(config::clients_of(next, service), config::clients_of(earlier, old)))
+    return Tie::clients;
+  return std::ranges::any_of(next.origins, has_its_servers) ? Tie::servers : Tie::none;
+}
+
+/// A tie counts unless both have stronger ones, so a service can still be split or merged.
+bool succeeds(const MeshConfig& next, const Service& service, const MeshConfig& earlier, const Service& old) {
+  const Tie tie = tie_of(next, service, earlier, old);
+  const auto is_nearer_heir = [&](const Service& other) { return tie_of(next, other, earlier, old) > tie; };
+  const auto is_nearer_forebear = [&](const Service& other) {
+    return tie_of(next, service, earlier, other) > tie;
+  };
+  return tie != Tie::none && (std::ranges::none_of(next.services, is_nearer_heir) ||
+                              std::ranges::none_of(earlier.services, is_nearer_forebear));
 }
 
 }  // namespace
