@@ -115,6 +115,7 @@ void ControllerEnd::tick(Instant now) {
       station_.roster().key_record(), key_uses_in(known.healths, station_.roster()),
       node_.config().ledger.retention, last_.stuck_ranges == 0, now, marked_uses_in(known.healths));
   summary += known.key_record->SerializeAsString();
+  for (const auto& [site, kept_since_ms] : known.sites) summary += site + ' ';
   for (const auto& [node, health] : known.healths)
     summary += std::to_string(node.value) + health.SerializeAsString();
   if (std::exchange(last_inputs_, summary) == summary) return;

@@ -118,6 +118,29 @@ TEST(Placement, APowerCutStopsKeysOnlyWhileBothAGatewayAndASiteAreAway) {
   }
 }
 
+TEST(Placement, OnlyABlankGatewayCannotVouchForARebootedController) {
+  for (const bool is_blank : {false, true}) {
+    Placing placing(2, 1);
+    Health returned = placing.healths.extract({0}).mapped();
+    EXPECT_EQ(placing.settle(), "");
+    placing.healths[{0}] = std::move(returned);
+    if (is_blank) placing.start_empty(0);
+    placing.healths[{0}].set_ledger(placing.roster.ledger());
+    placing.start(placing.file.controllers[0].id.value);
+    placing.start(1);
+    ++placing.resumed_ms;
+    placing.sites["s1"].reset();
+    const std::string obstacle = placing.settle();
+    EXPECT_EQ(obstacle.substr(0, obstacle.find(',')),
+              is_blank ? "the controllers' store may be an old copy" : "");
+    placing.sites.erase("s1");
+    EXPECT_EQ(placing.settle(), obstacle);
+    placing.step(true);
+    EXPECT_EQ(placing.settle(), "");
+    EXPECT_THAT(placing.roster.checked_sites(), testing::ElementsAre("s2"));
+  }
+}
+
 TEST(Placement, AGatewayThatLeavesMovesOnlyItsOwnRanges) {
   Placing placing(3, 3);
   const RangeSet first = placing.ranges_of(0);

@@ -11,7 +11,7 @@
 **A second fix.** Both cases remained if no site that had heard of the term was up, or had its disk. The count of seats now also runs after any start of the store, while some site is unheard or has lost its file since the last check.
 A gateway that has rebooted then cannot tell either, if it was blank, another gateway is down, or the store was replaced. The check ends once every range takes keys, and the roster records that. Keepers now store a new term at once.
 
-**Its cost.** After a power cut of the controllers and of other voters, keyed requests get 503 while both a gateway and a site stay away. The return of either ends that, as does `ledger force-change`. Each start of the store, and each new site, makes one more roster.
+**Its cost.** After a power cut of the controllers, keyed requests [can get 503](rebooted-controller-beside-an-absent-site.md) while both a gateway and a site stay away. The return of either ends that, as does `ledger force-change`. Each start of the store, and each new site, makes one more roster.
 
 [What is left](../../decisions/ledger/double-charges-without-a-fix.md) needs most voters and the sites to go back together.
 

@@ -40,6 +40,9 @@ class Placer {
     for (const auto& [site, kept_since_ms] : inputs_.sites) {
       if (!kept_since_ms || *kept_since_ms > current_.checked_keepers()) unsure_sites_.insert(site);
     }
+    for (const std::string& site : current_.checked_sites()) {
+      if (!inputs_.sites.contains(site)) unsure_sites_.insert(site);
+    }
     const bool may_be_old = current_.checked_start() != inputs_.resumed_ms && !unsure_sites_.empty();
     if (!is_first && (is_replaced() || may_be_old)) {
       look_for_missed_terms(Seats(current_));
@@ -47,7 +50,7 @@ class Placer {
     }
     for (const auto& [node, term] : inputs_.last_terms) {
       if (term.value <= current_.version()) continue;
-      may_lack_terms_ = true;
+      may_lack_terms_ = lacks_terms_ = true;
       if (!voters_.contains(node) && !name_of(node).empty()) may_have_terms_.insert(node);
     }
     ByRange<History> histories;
@@ -160,7 +163,7 @@ class Placer {
       if (!is_gateway(node) || absent.contains(node)) return true;
       const Health& health = *voters_[node].health;
       if (health.ledger() != current_.ledger()) return true;
-      const bool was_blank = health.runs_size() == 1;
+      const bool was_blank = std::ranges::max(health.complete()) == 0;
       return !unsure_sites_.empty() && (doubts_restarts || was_blank) &&
              layout.ranges_of({node, health.run()}).none();
     };
@@ -171,8 +174,11 @@ class Placer {
 
   void note_check() {
     next_.set_checked_start(inputs_.resumed_ms);
-    for (const auto& [site, kept_since_ms] : inputs_.sites)
+    next_.clear_checked_sites();
+    for (const auto& [site, kept_since_ms] : inputs_.sites) {
+      next_.add_checked_sites(site);
       next_.set_checked_keepers(std::max(next_.checked_keepers(), kept_since_ms.value_or(0)));
+    }
   }
 
   /// The same nodes with a past that none of them knows.
@@ -254,7 +260,9 @@ class Placer {
     } else if (!history.decides(witnesses)) {
       ++result_.stuck_ranges;
       result_.lost[range] = has_quorum && unheard.empty();
-      is_loss_certain_ |= result_.lost[range] && !(result_.has_unchecked_disks ? has_past : may_be_known);
+      const bool has_lost_terms = lacks_terms_ || (may_lack_terms_ && is_replaced());
+      is_loss_certain_ |=
+          result_.lost[range] && (!has_past || (has_lost_terms && !result_.has_unchecked_disks));
       awaited_.merge(unheard);
     }
     result_.moving_ranges += history.terms.size() > 1 ? 1 : 0;
@@ -295,7 +303,9 @@ class Placer {
       result_.obstacle = awaited;
     }
     std::set<std::string> silent = may_lack_terms_ ? unsure_sites_ : std::set<std::string>();
-    std::erase_if(silent, [this](const std::string& site) { return inputs_.sites.at(site).has_value(); });
+    std::erase_if(silent, [this](const std::string& site) {
+      return inputs_.sites.contains(site) && inputs_.sites.at(site).has_value();
+    });
     if (!silent.empty())
       result_.obstacle += fmt::format("; and {} may know of later voters", fmt::join(silent, " and "));
   }
@@ -308,6 +318,7 @@ class Placer {
       keepers.insert(awaited.begin(), awaited.end());
       if (!awaited.empty()) voters.insert(name_of(node));
     }
+    if (voters.empty()) return "the controllers' store may be an old copy";
     return fmt::format("the disk of {} may be an old copy until it has heard from {}",
                        fmt::join(voters, " and "), fmt::join(keepers, " and "));
   }
@@ -355,6 +366,7 @@ class Placer {
   std::set<NodeId> may_have_terms_;     ///< Absent nodes that may know of terms which the roster lacks.
   std::set<std::string> unsure_sites_;  ///< They are unheard, or may have forgotten a term.
   bool may_lack_terms_ = false;
+  bool lacks_terms_ = false;  ///< By a keeper's word.
   bool is_loss_certain_ = false;
   Roster next_;
   Placement result_;

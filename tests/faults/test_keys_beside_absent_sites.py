@@ -1,0 +1,92 @@
+"""A controller reboots while a site is down, so the ledger cannot ask that site for its last change of voters."""
+import signal
+import time
+
+import pytest
+from test_missed_terms import await_keys, pay_at_a1_after_b1_served_alone
+from test_old_disks import await_answers, cut_power, pay_new, restore, says, snapshot, two_sites
+
+from rig.client import tally
+from rig.open_bug import excused_if
+from rig.shell import require, sh, until
+
+DOUBTED = pytest.mark.open_bug("a gateway that is down or blank makes a majority with the controller that may know of later voters")
+
+
+def two_origins():
+    return two_sites(origins={"a": ["a1"], "b": ["b1"]}).up()
+
+
+@pytest.mark.parametrize("site, b1", [("up", "down"), ("down", "woken"), *(pytest.param("down", b1, marks=DOUBTED) for b1 in ("down", "blank"))])
+def test_keys_are_taken_after_only_the_controller_reboots(site, b1):
+    mesh = two_origins()
+    if site == "down":
+        cut_power(mesh, "s2")
+    mesh.signal_all("b1", signal.SIGSTOP) if b1 == "woken" else cut_power(mesh, "b1")
+    await_keys(mesh, "without-b1")
+    keys = pay_new(mesh, "pay")
+    cut_power(mesh, "c-1")
+    mesh.signal_all("b1", signal.SIGCONT)
+    if b1 == "blank":
+        sh("rm -r state-b1")
+        mesh.start("b1")
+    mesh.start("c-1")
+    await_answers(mesh)
+
+    def takes_keys():
+        return mesh.ask(key="new", timeout=5).status == 200
+    is_served = until(takes_keys, 15)
+    if not is_served and site == "down":
+        mesh.start("s2")
+    with excused_if(site == "down" and until(takes_keys, 30)):
+        assert is_served
+    assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8}, 20)
+    assert {mesh.runs(key) for key in keys} == {1}
+
+
+@pytest.mark.parametrize("site", ["kept", "removed"])
+def test_no_key_runs_again_after_an_edit_while_the_ledger_awaits_a_site(site):
+    mesh = two_origins()
+    mesh.kill("s2")
+    snapshot(mesh, "c-1")
+    keys = pay_at_a1_after_b1_served_alone(mesh)
+    cut_power(mesh, "a1", "c-1", "s1")
+    restore()
+    mesh.start("b1", "c-1", "s2")
+    await_answers(mesh)
+    require(says(mesh, "known only to a1"), "the ledger does not wait")
+    if site == "removed":
+        del mesh.sites["s1"]
+    mesh.init()
+    mesh.reload("c-1", "b1", "s2")
+    until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 8)
+    most_runs = max(map(mesh.runs, keys))
+    assert most_runs == 1
+
+
+@pytest.mark.parametrize("a1", ["down", "blank"])
+def test_a_gateway_that_never_stopped_does_not_vouch_for_a_controller_on_a_snapshot(a1):
+    mesh = two_origins()
+    await_keys(mesh, "first")
+    cut_power(mesh, "a1")
+    await_keys(mesh, "without-a1")
+    mesh.kill("s2")
+    snapshot(mesh, "c-1")
+    mesh.signal_all("b1", signal.SIGSTOP)
+    time.sleep(5)
+    mesh.start("a1")
+    await_keys(mesh, "without-b1")
+    keys = pay_new(mesh, "pay")
+    cut_power(mesh, "a1", "c-1", "s1")
+    restore()
+    mesh.signal_all("b1", signal.SIGCONT)
+    mesh.start("c-1", "s2")
+    await_answers(mesh)
+    if a1 == "blank":
+        sh("rm -r state-a1")
+        mesh.start("a1")
+        assert says(mesh, "store may be an old copy")
+        cut_power(mesh, "a1")
+        mesh.start("a1")
+    assert not until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 8)
+    assert says(mesh, "s1 may know of later voters")
