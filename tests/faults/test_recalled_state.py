@@ -1,0 +1,77 @@
+"""What the sites' memories do for a store that is lost, or has gone back."""
+import time
+from pathlib import Path
+
+import pytest
+from test_old_disks import two_sites
+from test_replaced_stores import take_a_snapshot_of_the_controller
+
+from rig.mesh import Mesh
+from rig.open_bug import excused_if
+from rig.shell import require, sh, until
+
+
+def mode_of(mesh):
+    return mesh.local("c-1").get("steering", {}).get("mode")
+
+
+@pytest.mark.parametrize("store", ["kept", pytest.param("lost", marks=pytest.mark.open_bug(
+    "a mode that the sites remember becomes a command, although it came from mesh.toml"))])
+def test_the_file_sets_the_steering_mode_if_no_command_ever_did(store):
+    mesh = Mesh().up()
+    for words in ("rules backup rules.txt", "steering export plan.json", "steering import plan.json"):
+        mesh.must(words)
+    time.sleep(2)  # for the site to hear of the import
+    if store == "lost":
+        mesh.kill("c-1", wipe=True)
+        mesh.start("c-1")
+        mesh.found_again()
+    mesh.must("rules restore rules.txt")
+    time.sleep(3)  # for the site to report
+    mesh.must("steering import plan.json")
+    mesh.extra = '[steering]\nmode = "frozen"\n'
+    mesh.init()
+    mesh.reload()
+    is_frozen = until(lambda: mode_of(mesh) == "frozen", 5)
+    with excused_if(store == "lost" and mode_of(mesh) == "auto"):
+        assert is_frozen
+
+
+@pytest.mark.parametrize("s2", ["up", pytest.param("down", marks=pytest.mark.open_bug("only the word of most sites holds an export back"))])
+def test_an_old_store_spares_the_saved_plan_if_a_site_knows_of_a_later_mode(s2):
+    mesh = two_sites().up()
+    take_a_snapshot_of_the_controller(mesh)
+    mesh.must("steering mode frozen")
+    mesh.must("steering export plan.json")
+    time.sleep(2)  # for the sites to hear of the mode
+    mesh.kill("c-1", *["s2"] * (s2 == "down"))
+    sh("rm -rf state-c-1; mv snapshot state-c-1")
+    mesh.start("c-1")
+    require(until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 40), "the rules are in doubt too")
+    until(lambda: mode_of(mesh) == "frozen", 5)
+    mesh.ctl("steering export plan.json")
+    with excused_if(s2 == "down" and "had lost commands for s1" in mesh.log("c-1")):
+        assert "frozen" in Path("plan.json").read_text()
+
+
+@pytest.mark.parametrize("controller", ["stays", pytest.param("restarts", marks=pytest.mark.open_bug(
+    "only the leader's memory tells that a site had its rules from this very store"))])
+def test_a_blank_site_never_vouches_for_the_old_store_that_filled_it(controller):
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
+    mesh.must("rules add drop 11.0.0.1")
+    mesh.kill("b1", "c-1")
+    sh("cp -a state-c-1 old")
+    mesh.start("c-1")
+    require(until(lambda: mesh.ctl("rules add drop 11.0.0.2").code == 0, 60), "no rule is acknowledged")
+    mesh.must("rules backup rules.txt")
+    mesh.kill("a1")
+    mesh.kill("c-1", "s1", wipe=True)
+    sh("mv old state-c-1")
+    mesh.start("c-1", "b1", "s1")
+    require(until(lambda: mesh.local("s1", "/v1/lease").get("enforced"), 40), "the site got no rules")
+    if controller == "restarts":
+        mesh.restart("c-1")
+    until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 10)
+    saved = Path("rules.txt").read_text()
+    with excused_if(controller == "restarts" and "11.0.0.1" in saved):
+        assert "11.0.0.2" in saved
