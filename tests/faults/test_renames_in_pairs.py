@@ -5,11 +5,9 @@ import pytest
 
 from rig.client import tally
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import background, paced, require, until
 
-CONFUSED = pytest.mark.open_bug("a renamed service gets the former name of each that had its servers")
-pytestmark = pytest.mark.parametrize("server", [8081, pytest.param(8080, marks=CONFUSED)], ids=["separate", "shared"])
+pytestmark = pytest.mark.parametrize("server", [8081, 8080], ids=["separate", "shared"])
 
 
 def rename(mesh, lines=""):
@@ -30,8 +28,7 @@ def test_a_renamed_service_is_not_charged_for_anothers_requests(server):
     mesh.reload()
     time.sleep(3)
     labels = tally(paced(5, 4, lambda n: mesh.ask(key=f"pay-{n}")))
-    with excused_if(all(label in ("200", "refused") or label.startswith("503") for label in labels)):
-        assert labels == {"200": 20}
+    assert labels == {"200": 20}
 
 
 def test_a_renamed_service_is_not_judged_by_anothers_rules(server):
@@ -43,8 +40,7 @@ def test_a_renamed_service_is_not_judged_by_anothers_rules(server):
     mesh.reload()
     time.sleep(2)
     label = mesh.ask(key="after").label
-    with excused_if(label == "403 blocked"):
-        assert label == "200"
+    assert label == "200"
 
 
 def test_a_detour_finds_its_service_at_a_host_that_knows_neither_new_name(server):
@@ -57,6 +53,5 @@ def test_a_detour_finds_its_service_at_a_host_that_knows_neither_new_name(server
     mesh.application("a").stop()
     time.sleep(6)
     label = client.ask(key="pay").label
-    with excused_if(label == "503 no_application"):
-        assert label == "200 replay"
+    assert label == "200 replay"
     assert mesh.runs("pay") == 1

@@ -1,4 +1,4 @@
-# Services that share servers and are renamed together are confused (open)
+# Services that share servers and are renamed together are confused
 
 **Found by** a model tester. Payments and reports had the same servers, and were renamed in one edit, each with its own `former_name`.
 
@@ -8,4 +8,6 @@
 
 **Cause.** `follow_renames` also knows a renamed service by its servers, even if it states its former name. So each got both old names. Rules match either, and counts and detours use the last.
 
-**Tests.** The `shared` cases of tests/faults/test_renames_in_pairs.py are expected to fail.
+**Fix.** A stated name ties two services more strongly than their clients do, and those more than their servers. A tie is dropped if both services have stronger ones. It costs nothing on the request path.
+
+**Tests.** tests/faults/test_renames_in_pairs.py.
