@@ -72,6 +72,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Three origins refused a burst that one or two would serve](second-host-refuses-a-short-burst.md)
 - [`max_rps` passed twice its value, and `max_in_flight` several times its value](service-limits-are-exceeded.md)
 - [A service's limits passed too much, refused too early, and ranked nobody](service-limits-too-high-and-too-low.md)
+- [Services that share servers and are renamed together are confused](services-renamed-together-are-confused.md)
 - [A shared address was refused by a gateway with sockets to spare (lessened, still open)](shared-address-refused-near-the-limit.md)
 - [An edit or a short pause let an origin exceed `max_connections`](siblings-links-are-forgotten.md)
 - [A server whose handlers hang keeps every place of `max_in_flight`](sick-server-keeps-every-place.md)

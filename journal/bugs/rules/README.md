@@ -51,6 +51,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [Protecting a network deleted the blocks inside it](protection-deletes-blocks.md)
 - [A reader stopped rule writes](reader-blocks-rule-writes.md)
 - [A reader could withdraw every site or freeze the leader](readers-use-up-the-loop.md)
+- [A site vouches for the old store that filled it (open)](refilled-site-vouches-after-a-restart.md)
 - [Refused calls kept their places](refused-calls-leak-places.md)
 - [A refused restore had already deleted lists](refused-restore-changes-rules.md)
 - [Renaming a service lifted its request rules](rename-lifts-request-rules.md)
