@@ -15,8 +15,7 @@ def mode_of(mesh):
     return mesh.local("c-1").get("steering", {}).get("mode")
 
 
-@pytest.mark.parametrize("store", ["kept", pytest.param("lost", marks=pytest.mark.open_bug(
-    "a mode that the sites remember becomes a command, although it came from mesh.toml"))])
+@pytest.mark.parametrize("store", ["kept", "lost"])
 def test_the_file_sets_the_steering_mode_if_no_command_ever_did(store):
     mesh = Mesh().up()
     for words in ("rules backup rules.txt", "steering export plan.json", "steering import plan.json"):
@@ -33,11 +32,10 @@ def test_the_file_sets_the_steering_mode_if_no_command_ever_did(store):
     mesh.init()
     mesh.reload()
     is_frozen = until(lambda: mode_of(mesh) == "frozen", 5)
-    with excused_if(store == "lost" and mode_of(mesh) == "auto"):
-        assert is_frozen
+    assert is_frozen
 
 
-@pytest.mark.parametrize("s2", ["up", pytest.param("down", marks=pytest.mark.open_bug("only the word of most sites holds an export back"))])
+@pytest.mark.parametrize("s2", ["up", "down"])
 def test_an_old_store_spares_the_saved_plan_if_a_site_knows_of_a_later_mode(s2):
     mesh = two_sites().up()
     take_a_snapshot_of_the_controller(mesh)
@@ -50,8 +48,7 @@ def test_an_old_store_spares_the_saved_plan_if_a_site_knows_of_a_later_mode(s2):
     require(until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 40), "the rules are in doubt too")
     until(lambda: mode_of(mesh) == "frozen", 5)
     mesh.ctl("steering export plan.json")
-    with excused_if(s2 == "down" and "had lost commands for s1" in mesh.log("c-1")):
-        assert "frozen" in Path("plan.json").read_text()
+    assert "frozen" in Path("plan.json").read_text()
 
 
 @pytest.mark.parametrize("controller", ["stays", pytest.param("restarts", marks=pytest.mark.open_bug(

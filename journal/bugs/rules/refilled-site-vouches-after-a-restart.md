@@ -4,4 +4,6 @@
 
 **Cause.** Only the controller's memory has `came_with_rules`. After a restart, the site comes with the rules that the old store gave it.
 
+**Not tried.** The site would have to keep, on its disk, whether the store that filled it was ever vouched for.
+
 **Test.** `test_a_blank_site_never_vouches` in `tests/faults/test_recalled_state.py`.

@@ -180,19 +180,20 @@ void Leader::stamp_plan() {
   lost_modes_.clear();
 }
 
-/// The mode is the whole mesh's, so it takes the word of most sites.
+/// The mode is the whole mesh's, so it takes the word of most sites. That of one holds exports back.
 void Leader::recall_mode(SiteIndex site, const wire::Orders& orders) {
   const std::string& name = layout_->sites[site].name;
   const Stamp stamp = stamp_of(stamps_of(orders), kPlan);
   if (!are_for(orders, name) || stamp <= stamp_of(scheduler_->stamps(site), kPlan) ||
       orders.mode() > static_cast<std::uint32_t>(Mode::frozen))
     return;
-  lost_modes_[name] = {stamp, static_cast<Mode>(orders.mode())};
+  doubted_ = term_;
+  lost_modes_[name] = {
+      stamp, orders.mode_is_commanded() ? std::optional(static_cast<Mode>(orders.mode())) : std::nullopt};
   if (2 * lost_modes_.size() <= sites_.size()) return;
   const auto latest =
       std::ranges::max_element(lost_modes_, {}, [](const auto& entry) { return entry.second; });
-  scheduler_->set_mode(latest->second.second);
-  doubted_ = term_;
+  if (const std::optional<Mode> mode = latest->second.second) scheduler_->set_mode(*mode);
 }
 
 Leader::~Leader() {
@@ -388,6 +389,7 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   orders.set_founded_ms(founded_ms_);
   orders.set_names_every_link(true);
   orders.set_mode(static_cast<std::uint32_t>(scheduler_->mode()));
+  orders.set_mode_is_commanded(scheduler_->state().mode.has_value());
   for (const auto& [subject, stamp] : scheduler_->stamps(site)) {
     wire::Stamp& sent = (*orders.mutable_stamps())[subject];
     sent.set_term(stamp.term);

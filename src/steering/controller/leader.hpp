@@ -70,7 +70,8 @@ class Leader {
   std::uint64_t founded_ms_;
   store::Term imported_;
   store::Term doubted_;
-  std::map<std::string, std::pair<Stamp, Mode>> lost_modes_;  // By the site that remembered it.
+  std::map<std::string, std::pair<Stamp, std::optional<Mode>>>
+      lost_modes_;                        // By the site that remembered it.
   std::shared_ptr<const Layout> layout_;  // With every machine in service, unlike the scheduler's.
   Addresses addresses_;                   // Of that layout.
   std::vector<SiteMachines> sites_;
