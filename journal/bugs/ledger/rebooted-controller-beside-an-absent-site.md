@@ -1,6 +1,6 @@
 # A controller reboots while a site is down
 
-**Found by** a model tester of [the check for old rosters](old-roster-passes-unnoticed.md), with two origins and one controller.
+**Found by** a model tester of [the check for old rosters](old-roster-passes-unnoticed.md), with two origins.
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
@@ -22,5 +22,7 @@ Keys get 503 if the only controller reboots while a site is down and one of two 
 
 B never stops in either, and all nodes that are up hold the same bytes. Serving K in the first charges it twice in the second, so both are refused.
 The wait ends when the site returns, or the gateway with its disk, or with `ledger force-change`. Force loses no key if the controller's disk was not restored.
+
+A larger mesh also waits after a power cut, while a gateway and a site both stay down. Its rebooted gateways may be on copies too.
 
 **Tests.** `tests/faults/test_keys_beside_absent_sites.py`. The first history is expected to fail there. `never_stopped` plays the second, with a pause and a copy of files.

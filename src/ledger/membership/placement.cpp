@@ -43,7 +43,7 @@ class Placer {
     for (const std::string& site : current_.checked_sites()) {
       if (!inputs_.sites.contains(site)) unsure_sites_.insert(site);
     }
-    const bool may_be_old = current_.checked_start() != inputs_.resumed_ms && !unsure_sites_.empty();
+    const bool may_be_old = has_store_restarted() && !unsure_sites_.empty();
     if (!is_first && (is_replaced() || may_be_old)) {
       look_for_missed_terms(Seats(current_));
       look_for_missed_terms(Seats(with_nodes_of(inputs_.wish, current_)));
@@ -141,6 +141,17 @@ class Placer {
       return voter.second.health->import_failed() && voter.second.health->ledger() == 0;
     };
     return std::cmp_greater_equal(std::ranges::count_if(voters_, has_failed), seats.majority());
+  }
+
+  /// A roster of 0.4.0 names no start, but it is the last if most controllers have run ever since.
+  [[nodiscard]] bool has_store_restarted() const {
+    if (current_.checked_start() != 0) return current_.checked_start() != inputs_.resumed_ms;
+    const Layout layout(current_);
+    const auto is_seated = [&](const Roster::Node& controller) {
+      const auto voter = voters_.find({controller.id()});
+      return voter != voters_.end() && layout.ranges_of({voter->first, voter->second.health->run()}).any();
+    };
+    return std::ranges::count_if(current_.controllers(), is_seated) * 2 <= current_.controllers_size();
   }
 
   [[nodiscard]] bool is_replaced() const { return current_.checked_for() < inputs_.replaced_ms; }
