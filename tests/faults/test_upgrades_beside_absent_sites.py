@@ -6,12 +6,10 @@ from test_rolling_upgrade import NEW, MixedMesh
 
 from rig.client import tally
 from rig.network import link
-from rig.open_bug import excused_if
 from rig.shell import require, sh, until
 
 
-@pytest.mark.parametrize("site", ["up", pytest.param("down", marks=pytest.mark.open_bug(
-    "a roster of 0.4.0 records no check, so its store seems to have just started from a disk"))])
+@pytest.mark.parametrize("site", ["up", "down"])
 def test_one_of_two_origins_takes_keys_through_an_upgrade_of_the_controllers(site):
     mesh = MixedMesh({"a": ["a1"], "b": ["b1"]}, controllers=3, sites={"s1": [link(1)], "s2": [link(2)]}).up()
 
@@ -30,8 +28,4 @@ def test_one_of_two_origins_takes_keys_through_an_upgrade_of_the_controllers(sit
         reboot(name)
         require(until(lambda: mesh.local(name).get("lacks") == [] and takes_keys(name), 40), f"{name} did not get ready")
     reboot(leader)
-    is_served = until(lambda: takes_keys("new"), 20)
-    if not is_served and site == "down":
-        mesh.start("s2")
-    with excused_if(site == "down" and until(lambda: takes_keys("new"), 30)):
-        assert is_served
+    assert until(lambda: takes_keys("new"), 20)
