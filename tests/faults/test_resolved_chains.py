@@ -12,7 +12,7 @@ from rig.mesh import Mesh
 from rig.shell import now, require, until
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 @pytest.mark.parametrize("way", ["direct", "redirected", "by_id"])
 def test_a_resolved_payment_is_kept_for_a_whole_retention(way):
     mesh = Mesh(extra=SHORT).up()
@@ -28,7 +28,7 @@ def test_a_resolved_payment_is_kept_for_a_whole_retention(way):
     assert (retry, runs) == ("409 key_answer_withheld", 1)
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 def test_so_is_one_whose_note_is_lost_or_lacks_part_of_its_account():
     mesh = Mesh(extra=SHORT + '\n[gateway.service.payments]\naccount_header = "Account"\n').up()
     accounts = {"damaged": {"Account": "m" * 400}, "long": {"Account": "m" * 600}}

@@ -8,7 +8,7 @@ from rig.mesh import Mesh
 from rig.shell import now, until
 
 
-@pytest.mark.slow
+@pytest.mark.sleeps
 @pytest.mark.parametrize("later_keys", [0, 3])
 def test_resolving_keys_from_after_an_edit_does_not_keep_its_former_lines_needed(later_keys):
     mesh, account = Mesh(extra=SHORT).up(), {"Account": "m1"}

@@ -158,7 +158,7 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
     generation_ = stored.at("generation");
     imported_ = {stored.value("imported_in_term", std::uint64_t{})};
     doubted_ = {stored.value("doubted_in_term", std::uint64_t{})};
-    if (stored.value("founded_ms", founded_ms_) != founded_ms_) doubted_ = term_;
+    vouched_founding_ms_ = stored.value("founded_ms", founded_ms_);
   }
   list_machines(now);
   commit();
@@ -183,6 +183,11 @@ void Leader::stamp_plan() {
 /// The mode is the whole mesh's, so it takes the word of most sites. That of one holds exports back.
 void Leader::recall_mode(SiteIndex site, const wire::Orders& orders) {
   const std::string& name = layout_->sites[site].name;
+  if (vouched_founding_ms_ != founded_ms_ && are_for(orders, name) && orders.generation() != 0 &&
+      orders.first_founded_ms() != founded_ms_) {
+    witnesses_.insert(name);
+    if (2 * witnesses_.size() > sites_.size()) vouched_founding_ms_ = founded_ms_;
+  }
   const Stamp stamp = stamp_of(stamps_of(orders), kPlan);
   if (!are_for(orders, name) || stamp <= stamp_of(scheduler_->stamps(site), kPlan) ||
       orders.mode() > static_cast<std::uint32_t>(Mode::frozen))
@@ -363,7 +368,7 @@ void Leader::write() {
   });
   services_.writer.run(
       [state = scheduler_->state(), layout = layout_, addresses = addresses_, generation = generation_,
-       imported = imported_, doubted = doubted_, founded_ms = founded_ms_, now = written_at_,
+       imported = imported_, doubted = doubted_, founded_ms = vouched_founding_ms_, now = written_at_,
        wall = unix_seconds()] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["stored_at"] = wall;

@@ -44,8 +44,9 @@ class Leader {
   void import(State plan, Instant now);
   /// The term in which that last happened.
   [[nodiscard]] store::Term imported() const { return imported_; }
-  /// The last term in which the store was found to be forced, or to lack a mode or an import.
-  [[nodiscard]] store::Term doubted() const { return doubted_; }
+  /// The last term in which the store was found to lack a mode or an import. A forced store is in doubt
+  /// until most sites have reported.
+  [[nodiscard]] store::Term doubted() const { return vouched_founding_ms_ == founded_ms_ ? doubted_ : term_; }
   /// By SiteIndex.
   [[nodiscard]] const std::vector<SiteMachines>& sites() const { return sites_; }
   [[nodiscard]] const MachineNames& drained_machines() const { return scheduler_->state().drained_machines; }
@@ -68,6 +69,8 @@ class Leader {
   Services& services_;
   store::Term term_;
   std::uint64_t founded_ms_;
+  std::uint64_t vouched_founding_ms_ = founded_ms_;
+  std::set<std::string> witnesses_;  // Sites that remember orders from before the forcing.
   store::Term imported_;
   store::Term doubted_;
   std::map<std::string, std::pair<Stamp, std::optional<Mode>>>
