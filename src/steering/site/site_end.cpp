@@ -59,7 +59,7 @@ wire::Orders as_given(wire::Orders held) {
   held.clear_kept();
   held.clear_neighbours();
   held.clear_heard_term();
-  orders.clear_first_founded_ms();
+  held.clear_first_founded_ms();
   held.clear_heard_founded_ms();
   return held;
 }
