@@ -124,7 +124,7 @@ ControllerEnd::~ControllerEnd() = default;
 
 std::optional<http::Response> ControllerEnd::refuse_export(store::Term imported, store::Term doubted) const {
   const api::Routes& routes = shell_->routes();
-  if (auto refusal = routes.refuse_backup()) return refusal;
+  if (auto refusal = routes.refuse_copy()) return refusal;
   const stored::State& state = routes.leader()->state();
   if (state.lost_in_term() <= imported.value &&
       doubted.value <= std::max(imported.value, state.accepted_in_term()))

@@ -128,6 +128,7 @@ void ControllerLogic::lead(Recovered recovered) {
     return skip_ahead(surroundings_.store, *term_, state, seen, lifetime_.guard(on_skipped));
   }
   leader_ = std::make_unique<Leader>(surroundings_, *term_, std::move(recovered), setup_, now_);
+  leads_since_ = now_;
   publish_clients();
 }
 

@@ -29,6 +29,11 @@ class ControllerLogic {
   [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }
   /// Why there is none.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
+  /// Whether a site may be about to tell of a standstill.
+  [[nodiscard]] bool awaits_a_site() const {
+    return (leader_->is_on_hold() || !leader_->is_checked()) && now_ < leads_since_ + 5s &&
+           !claims_.has_heard_a_site();
+  }
   /// For how long the loss of a store has kept the sites' rules from expiring. It needs a leader.
   [[nodiscard]] std::uint32_t standstill_s() const {
     return leader_->is_on_hold() || !leader_->is_checked() ? claims_.standstill_s() : 0;
@@ -57,6 +62,7 @@ class ControllerLogic {
   std::optional<store::Term> term_;
   std::string obstacle_;
   Instant next_load_;
+  Instant leads_since_;
   std::unique_ptr<Leader> leader_;
   bool is_replaced_ = false;  // as soon as its writes have landed
 

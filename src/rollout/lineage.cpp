@@ -123,6 +123,10 @@ Version Claims::highest_at(NodeId node) const {
   return std::max(claim.received.version, claim.once_received.version);
 }
 
+bool Claims::has_heard_a_site() const {
+  return std::ranges::any_of(sites_, [&](NodeId site) { return claims_.contains(site); });
+}
+
 std::uint32_t Claims::standstill_s() const {
   std::optional<std::uint32_t> shortest;
   for (const NodeId site : sites_) {

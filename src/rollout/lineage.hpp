@@ -49,6 +49,7 @@ class Claims {
   [[nodiscard]] Version highest_at(NodeId node) const;
   /// For how long no store has vouched to any site that was heard. Zero if none can tell.
   [[nodiscard]] std::uint32_t standstill_s() const;
+  [[nodiscard]] bool has_heard_a_site() const;
 
  private:
   struct Claim {

@@ -26,6 +26,7 @@ def mesh_with_a_snapshot():
     sh("cp -a state-c-1 snapshot")
     mesh.start("c-1")
     mesh.await_ready()
+    mesh.must("rules backup rules.txt")  # which waits until the site has been heard
     return mesh
 
 

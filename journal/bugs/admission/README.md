@@ -37,6 +37,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Idle services kept a busy one's descriptors](idle-services-hold-descriptors.md)
 - [Idle gRPC streams were refused on an idle mesh](idle-stream-counts-as-an-upload.md)
 - [Limits that are parts of the cap followed one gateway's own share](limits-follow-the-own-share.md)
+- [One address fills a new mesh's cap, and newcomers are refused (open)](lone-source-fills-a-new-mesh.md)
 - [A request that waited alone was refused just before its permit came free](lone-waiter-refused-early.md)
 - [Long polls at three gateways took all of `max_in_flight`](long-polls-take-every-place.md)
 - [Permits stay held while any server is off (open)](margins-beside-a-server-that-is-off.md)

@@ -157,7 +157,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Keys that were claimed and never sent stay lost after a power cut](unsent-keys-after-a-power-cut.md)
 - [A second restart forgot the unsent keys](unsent-keys-lost-by-second-restart.md)
 - [The upgrade from 0.3.0 lost the stored responses of clients that send `grpc-trace-bin`](upgrade-changes-the-digest-of-tracing-headers.md)
-- [An upgrade doubts a store that never stopped (open)](upgrade-doubts-a-running-store.md)
+- [An upgrade doubts a store that never stopped](upgrade-doubts-a-running-store.md)
 - [An upgrade stops keyed requests for a refounding that is long past](upgrade-doubts-an-old-refounding.md)
 - [An account header that the gateway removes was accepted](upgrade-drops-account-header.md)
 - [Two services' equal keys clashed for a retention after an upgrade](upgrade-makes-services-clash.md)

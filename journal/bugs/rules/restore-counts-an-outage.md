@@ -8,4 +8,6 @@
 
 **What is left.** An outage still counts if it ended before the store was lost, or if every site has restarted since.
 
+**A race** showed in CI: a restore that came before any site had been heard still dropped the rule. It now waits for one, for the leader's first 5 s.
+
 **Test.** `test_a_restore_keeps_a_block_whose_time_stood_still` in tests/faults/test_backups_in_outages.py.

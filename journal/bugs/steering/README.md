@@ -12,7 +12,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [A drain straight after another site's SIGTERM took the last route](drain-straight-after-sigterm.md)
 - [A drain's forecast lost the load of a link that had just been withdrawn](forecast-loses-a-lingering-load.md)
 - [A graceful withdrawal got the route damped](graceful-shutdown-passes-damping.md)
-- [An old store overwrites the saved plan while half of the sites are down (open)](half-of-the-sites-spare-no-plan.md)
+- [An old store overwrites the saved plan while half of the sites are down](half-of-the-sites-spare-no-plan.md)
 - [A site was held back although no other had IPv6](held-back-site-had-the-only-ipv6.md)
 - [Sites were held back although that helped nobody](held-back-sites-stay-dark.md)
 - [An import replaced the later pin of a site that was down](import-replaces-a-later-pin.md)
@@ -36,7 +36,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [The planner never relieved a site whose clients sent one request on each connection](planner-needs-reused-connections.md)
 - [Flowspec policers left the link full, and were never tightened](policers-leave-the-link-full.md)
 - [The posture did not come back after an overload that was no flood](posture-not-restored-after-failure.md)
-- [A recalled mode overrides mesh.toml (open)](recalled-mode-overrides-the-file.md)
+- [A recalled mode overrides mesh.toml](recalled-mode-overrides-the-file.md)
 - [A new leader forgot when the posture was restored](reload-forgets-the-restore.md)
 - [A renamed machine loses its drain](renamed-machine-loses-its-drain.md)
 - [Renaming a neighbour lifted its pin](renamed-neighbour-loses-its-pin.md)

@@ -312,6 +312,7 @@ class Placer {
       result_.obstacle = *names.begin() + " is not up";
     } else {
       result_.obstacle = awaited;
+      if (result_.has_unchecked_disks) result_.obstacle += "; and " + describe_unchecked();
     }
     std::set<std::string> silent = may_lack_terms_ ? unsure_sites_ : std::set<std::string>();
     std::erase_if(silent, [this](const std::string& site) {

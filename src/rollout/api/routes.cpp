@@ -108,13 +108,18 @@ void Routes::abandon_stuck_writes() {
   }
 }
 
-std::optional<http::Response> Routes::refuse_backup() const {
+std::optional<http::Response> Routes::refuse_copy() const {
   if (leader() == nullptr) return http::Response::error(503, logic_.obstacle());
   if (leader()->is_on_hold()) {
     return http::Response::error(
         409, "the store has lost its rules, and gives no backup until `seawall rules restore` or `resume`");
   }
   if (!leader()->is_checked()) return http::Response::error(503, kMayHaveLostRules);
+  return std::nullopt;
+}
+
+std::optional<http::Response> Routes::refuse_backup() const {
+  if (auto refusal = refuse_copy()) return refusal;
   if (leader()->is_proven()) return std::nullopt;
   return http::Response::error(503,
                                "a gateway or site that is down may know of rules that the store lacks; start "

@@ -47,6 +47,8 @@ class Routes {
   void abandon_stuck_writes();
 
   /// A backup of a store that has lost its rules would replace the good one.
+  [[nodiscard]] std::optional<http::Response> refuse_copy() const;
+  /// That of the rules also waits for the nodes that may know later ones.
   [[nodiscard]] std::optional<http::Response> refuse_backup() const;
   [[nodiscard]] const node::Node& node() const { return node_; }
   [[nodiscard]] store::Store& store() const { return store_; }

@@ -168,6 +168,8 @@ void clear(const Call& call) {
 }
 
 void restore(const Routes& routes, const Call& call) {
+  if (routes.logic().awaits_a_site())
+    return call.respond(http::Response::error(503, "the store has yet to hear from a site"));
   const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
   submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body,
