@@ -31,7 +31,9 @@ CertificateFlaws::CertificateFlaws(const std::vector<proxy::CertifiedKey>& keys,
   for (const std::string& host : service.hosts()) {
     if (!proxy::cover(keys, host)) missing_hosts_.push_back(host);
   }
-  fits_no_host_ = !missing_hosts_.empty() && std::ssize(missing_hosts_) == service.hosts_size();
+  // A certificate may serve some of a wildcard's names.
+  const auto is_one_name = [](const std::string& host) { return !host.starts_with('*'); };
+  fits_no_host_ = !missing_hosts_.empty() && std::ranges::count_if(missing_hosts_, is_one_name) == service.hosts_size();
 }
 
 std::vector<std::string> CertificateFlaws::all() const {
