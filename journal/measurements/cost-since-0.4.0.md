@@ -74,3 +74,19 @@ Cells give runs 1 / 2 / 3. CPU is in µs a request. "Origin" is gateway + worker
 - The keyed loss also shows in run 1, which waited only 1 s. The commits' ranges do not overlap for keyed CPU at the limit, or for its ratio to nginx.
 - CPU a request falls as load rises, so the 39% rise at the limit partly reflects the lower rate. The fixed rates compare like with like.
 - Nearly all of the rise at origins is in the workers. Nothing was profiled or bisected, so no single fix is shown to be the cause.
+
+## The mission
+
+d27f207d and f85f5c83 ran it in turn at `--scale 2000`, on an idle machine with 32 cores. All six runs were valid and kept the five promises.
+
+| Seed | On time, before and after | Gateways' µs a request, before and after |
+| --- | --- | --- |
+| 9411 | 98.89%, 99.02% | 7,642, 11,239 |
+| 9412 | 98.73%, 98.68% | 8,646, 8,769 |
+| 9413 | 97.27%, 97.36% | 8,087, 8,728 |
+
+## The scenarios of failures
+
+Commit 4534e638 ran each of the 15 once, with `--scale 500 --seed 9401`, on four cores of a busy machine. None ran a payment twice, exceeded a cap or leaked an address.
+`no-failure`, `gateway-killed`, `gateway-power-off` and `gateway-upgrade` kept every promise. The other eleven broke promise 3, and three of those also 5. `in-turn` broke 2 as well.
+The lab found ten of the eleven short of CPU, so they prove little. `origin-lost` was not, and used 93% of its cap, as with 0.4.0.
