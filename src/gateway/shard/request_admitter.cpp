@@ -328,6 +328,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     const auto host = gateway && hops_ < kMostHops ? admitter_.router_.reach(*gateway) : std::nullopt;
     if (!host) return refuse(otherwise, true);
     Verdict::Detour detour{host->address};
+    detour.frees_key = claim_.has_value();
     detour.passage.set_hops(hops_ + 1);
     detour.passage.set_weight(screened_.weight);
     detour.passage.set_spent_ms(

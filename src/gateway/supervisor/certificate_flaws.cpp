@@ -33,7 +33,8 @@ CertificateFlaws::CertificateFlaws(const std::vector<proxy::CertifiedKey>& keys,
   }
   // A certificate may serve some of a wildcard's names.
   const auto is_one_name = [](const std::string& host) { return !host.starts_with('*'); };
-  fits_no_host_ = !missing_hosts_.empty() && std::ranges::count_if(missing_hosts_, is_one_name) == service.hosts_size();
+  fits_no_host_ =
+      !missing_hosts_.empty() && std::ranges::count_if(missing_hosts_, is_one_name) == service.hosts_size();
 }
 
 std::vector<std::string> CertificateFlaws::all() const {

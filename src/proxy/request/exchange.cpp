@@ -398,6 +398,8 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
     note_result(detour.outcome(), trouble);
   }
   if (!trouble) co_return reply_.next();
+  if (route.frees_key && trouble->refusal == Refusal::key_running)
+    trouble->refusal = Refusal::ledger_unavailable;
   // Most likely that host was dead already. If it was not, the key lets only one of the two run.
   if (trouble->refusal == Refusal::outcome_unknown && !host_was_heard && may_repeat &&
       !std::exchange(is_in_doubt_, true)) {

@@ -57,6 +57,7 @@ struct Verdict {
   struct Detour {
     std::uint64_t host = 0;  ///< As detour::Pipes::open() takes it.
     detour::wire::Passage passage;
+    bool frees_key = false;  ///< It had claimed its key here, and the host may not have heard of the release.
   };
 
   Kind kind = Kind::forward;
