@@ -3,12 +3,10 @@ import pytest
 
 from rig.mesh import Mesh, Service
 from rig.network import SERVICE
-from rig.open_bug import excused_if
 from rig.shell import require, run, until
 
 
-@pytest.mark.parametrize("host", ["pay.shop.example", pytest.param("*.shop.example", marks=pytest.mark.open_bug(
-    "the certificate is checked against the wildcard itself"))], ids=["named", "wildcard"])
+@pytest.mark.parametrize("host", ["pay.shop.example", "*.shop.example"], ids=["named", "wildcard"])
 def test_waiting_succeeds_if_the_certificate_names_a_host_under_the_wildcard(host):
     mesh = Mesh(services=[Service(port=443, tls="pay.shop.example", lines=f'hosts = ["{host}"]')])
     mesh.init()
@@ -18,5 +16,4 @@ def test_waiting_succeeds_if_the_certificate_names_a_host_under_the_wildcard(hos
            "-H 'Idempotency-Key: pay' -d 1 https://pay.shop.example/pay")
     require(until(lambda: run(pay, "client").code == 0, 40, 0.3), "no payment went through")
     code, text = mesh.ctl("status --wait 10")
-    with excused_if("is for none of its hosts" in text):
-        assert code == 0, text
+    assert code == 0, text

@@ -25,6 +25,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A payment that ran before a declining status ran again](declining-statuses.md)
 - [A merchant's payment was refused for another merchant's equal key](derived-keys-pass-for-random.md)
 - [A renamed certificate's retry runs again if either attempt takes a detour](detour-loses-the-key-pair.md)
+- [A detoured request was told that its key was running](detour-meets-its-own-claim.md)
 - [A retry ran again after DNS moved its host away from a default service](dns-move-misses-its-keys.md)
 - [A gateway without answers refused keys at each change of voters](doubt-at-each-change-of-voters.md)
 - [A draining gateway would not vote, even to make a majority](draining-gateway-gives-up-vote.md)
@@ -42,7 +43,6 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [The retry of a paid request was told to use a new key](follower-told-to-use-a-new-key.md)
 - [A key from a sandbox was refused at the live service](footprint-of-another-service.md)
 - [A payment that never ran was told that it had been answered](footprint-passes-for-a-response.md)
-- [A key that was used in a sandbox is refused at the live service](footprint-stops-another-service.md)
 - [A certified payment with two key headers ran again at another default](footprint-under-another-key-header.md)
 - [A `force-change` that the manual called safe charged twice](force-change-hides-a-second-obstacle.md)
 - [`force-keys` gave up keys that gateways could still find](force-keys-gives-up-too-much.md)

@@ -66,4 +66,5 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [`trace` showed another account's payment as an attempt at this one](trace-joins-two-accounts.md)
 - [`status --wait` passed while a change of voters was held back](wait-passes-a-held-back-change.md)
 - [`status --wait` passed while the store had no quorum](wait-passes-without-a-quorum.md)
+- [A wildcard host fits no certificate that lists its names](wildcard-host-fits-no-certificate.md)
 - [Stopping a unit deleted the runtime directory](wrong-unit-darkens-site.md)

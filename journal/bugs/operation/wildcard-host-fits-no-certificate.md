@@ -1,7 +1,9 @@
-# A wildcard host fits no certificate that lists its names (open)
+# A wildcard host fits no certificate that lists its names
 
 **Found by** a model tester. A service has `hosts = ["*.shop.example"]` and a certificate for `pay.shop.example`. Payments go through, but `status --wait` fails, saying that the certificate is for none of its hosts. It passed before [that check](calm-with-a-certificate-for-another-name.md) was added.
 
 **Cause.** `CertificateFlaws` checks the certificate against the wildcard itself, and not against the names under it.
+
+**Fix.** A service with a wildcard among its hosts is not judged so.
 
 **Test.** `tests/faults/test_wildcard_hosts.py`.

@@ -55,6 +55,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [Refused calls kept their places](refused-calls-leak-places.md)
 - [A refused restore had already deleted lists](refused-restore-changes-rules.md)
 - [Renaming a service lifted its request rules](rename-lifts-request-rules.md)
+- [A repeated restore counts an outage (open)](repeated-restore-counts-an-outage.md)
 - [One request could count several times against a limit](request-counts-twice.md)
 - [A gateway's restart during a hold withdrew every site](restart-in-a-hold-withdraws-every-site.md)
 - [Each restart of a gateway gave every client a new allowance](restart-renews-allowances.md)

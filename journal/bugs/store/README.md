@@ -2,7 +2,6 @@
 
 An empty, old or foreign disk was taken for the current one, or a hung etcd was taken for a healthy one.
 
-- [A backup overwrites a good one before the node that knows better returns (open)](backup-before-the-witness-returns.md)
 - [A gateway with an empty disk cleared an empty store](blank-gateway-clears-empty-store.md)
 - [Two empty controllers made a stale third the store](blank-majority-revives-a-stale-store.md)
 - [A command to a new, empty store was confirmed and then lost](command-lost-with-an-empty-store.md)
