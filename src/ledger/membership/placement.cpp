@@ -145,7 +145,8 @@ class Placer {
 
   /// A roster of 0.4.0 names no start, but it is the last if most controllers have run ever since.
   [[nodiscard]] bool has_store_restarted() const {
-    if (current_.checked_start() != 0) return current_.checked_start() != inputs_.resumed_ms;
+    if (current_.checked_start() == inputs_.resumed_ms) return false;
+    if (current_.checked_start() != 0) return true;
     const Layout layout(current_);
     const auto is_seated = [&](const Roster::Node& controller) {
       const auto voter = voters_.find({controller.id()});
