@@ -6,7 +6,8 @@ namespace seawall::ledger {
 namespace {
 
 TEST(Footprints, OnlyLongVariedKeysLookRandom) {
-  for (const char* key : {"3f2b8c1e-9d4a-4e67-b5c0-7a1d2e8f6b39", "pay_3F2B8C1E9D4A4E67B5C07A1D2E8F6B39"})
+  for (const char* key : {"3f2b8c1e-9d4a-4e67-b5c0-7a1d2e8f6b39", "pay_3F2B8C1E9D4A4E67B5C07A1D2E8F6B39",
+                          "refund3f2b8c1e-9d4a-4e67-b5c0-7a1d2e8f6b39capture"})
     EXPECT_TRUE(looks_random(key)) << key;
   for (const char* key :
        {"order-1001", "00000000-0000-4000-a000-000000000017", "20270109123456789000000000000042", "\xff",

@@ -116,8 +116,10 @@ bool looks_random(std::string_view key) {
   for (const std::string_view form :
        {"xxxxxxxx-xxxx-Vxxx-Nxxx-xxxxxxxxxxxx", "xxxxxxxxxxxxVxxxNxxxxxxxxxxxxxxx"}) {
     for (size_t at = 0; at + form.size() <= key.size(); ++at) {
-      if ((at == 0 || !is_digit_at(at - 1)) && !is_digit_at(at + form.size()) &&
-          std::ranges::equal(key.substr(at, form.size()), form, fits_form) &&
+      // Without its dashes, it could be any part of a longer number or digest.
+      const bool stands_out = form.find('-') != std::string_view::npos ||
+                              ((at == 0 || !is_digit_at(at - 1)) && !is_digit_at(at + form.size()));
+      if (stands_out && std::ranges::equal(key.substr(at, form.size()), form, fits_form) &&
           is_varied(key.substr(at, form.size())))
         return true;
     }
