@@ -4,6 +4,6 @@
 
 **Cause.** `CertificateFlaws` checks the certificate against the wildcard itself, and not against the names under it.
 
-**Fix.** A service with a wildcard among its hosts is not judged so.
+**Fix.** A certificate fits a wildcard if it has any name under it. A first fix exempted wildcards, and [missed wrong certificates](wrong-certificate-for-a-wildcard.md).
 
 **Test.** `tests/faults/test_wildcard_hosts.py`.

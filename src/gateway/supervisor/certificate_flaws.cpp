@@ -28,13 +28,17 @@ CertificateFlaws::CertificateFlaws(const std::vector<proxy::CertifiedKey>& keys,
     ASN1_TIME_to_tm(X509_get0_notBefore(pair.certificate.get()), &start);
     start_ = std::max(start_, ::timegm(&start));
   }
+  fits_no_host_ = !service.hosts().empty();
   for (const std::string& host : service.hosts()) {
     if (!proxy::cover(keys, host)) missing_hosts_.push_back(host);
+    // A certificate may serve only some of a wildcard's names.
+    const bool is_wildcard = host.starts_with('*');
+    if (proxy::cover(keys, host.substr(is_wildcard ? 1 : 0))) {
+      fits_no_host_ = false;
+    } else if (is_wildcard) {
+      missing_hosts_.push_back("any name under " + host);
+    }
   }
-  // A certificate may serve some of a wildcard's names.
-  const auto is_one_name = [](const std::string& host) { return !host.starts_with('*'); };
-  fits_no_host_ =
-      !missing_hosts_.empty() && std::ranges::count_if(missing_hosts_, is_one_name) == service.hosts_size();
 }
 
 std::vector<std::string> CertificateFlaws::all() const {

@@ -236,7 +236,8 @@ std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys) {
 
 bool cover(const std::vector<CertifiedKey>& keys, const std::string& host) {
   return std::ranges::all_of(keys, [&](const CertifiedKey& pair) {
-    return X509_check_host(pair.certificate.get(), host.data(), host.size(), 0, nullptr) == 1;
+    return X509_check_host(pair.certificate.get(), host.data(), host.size(),
+                           X509_CHECK_FLAG_SINGLE_LABEL_SUBDOMAINS, nullptr) == 1;
   });
 }
 

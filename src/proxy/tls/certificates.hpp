@@ -49,6 +49,7 @@ std::string serials_of(const std::vector<CertifiedKey>& keys);
 /// Their DNS names in order. A wildcard begins with "*.".
 std::vector<std::string> host_names(const std::vector<CertifiedKey>& keys);
 /// Whether clients that ask for this name accept all of them. A wildcard needs the same in each.
+/// With a dot at its start, any name that is one label longer will do.
 bool cover(const std::vector<CertifiedKey>& keys, const std::string& host);
 /// When the first of the lists is due to be replaced.
 std::optional<std::time_t> first_update(const std::vector<RevocationList>& lists);
