@@ -22,8 +22,8 @@ const http2 = require('http2'), link = http2.connect(process.argv[2]), sleep = r
 const pay = key => new Promise(done => link.request({':method': 'POST', ':path': '/pay', 'idempotency-key': key})
   .on('response', head => done(head['seawall-status'] ?? head[':status'])).end('amount=500').resume());
 (async () => {
-  const upload = link.request({':method': 'POST', ':path': '/batch', 'content-length': 2000000}).on('error', () => {});
-  upload.write(Buffer.alloc(400000, 'x'));
+  const upload = link.request({':method': 'POST', ':path': '/batch', 'content-length': 5 * process.argv[3]}).on('error', () => {});
+  upload.write(Buffer.alloc(+process.argv[3], 'x'));
   await sleep(1000);
   upload.destroy(new Error('cancelled'));
   await sleep(2000);
@@ -33,8 +33,9 @@ const pay = key => new Promise(done => link.request({':method': 'POST', ':path':
 """
 
 
+@pytest.mark.parametrize("sent", [400_000, 10_000_000])  # the second fills the socket to the server
 @pytest.mark.parametrize("kind", ["plain", "tls"])
-def test_payments_are_served_after_a_cancelled_upload(kind):
+def test_payments_are_served_after_a_cancelled_upload(kind, sent):
     tls = f'tls_name = "app"\ntls_ca = "{certificate("app")}"\n' if kind == "tls" else ""
     mesh = Mesh(services=[Service(port=443, tls="tls")], own_applications=True,
                 extra=f"[gateway.service.payments]\nhttp2 = true\nexpect_continue = true\n{tls}")
@@ -42,5 +43,5 @@ def test_payments_are_served_after_a_cancelled_upload(kind):
     sh(f"GOCACHE={Path.cwd()}/go go build -o server server.go")
     spawn("server", f"./server {kind}", "app-a")
     mesh.up()
-    labels = node(CLIENT).split()
+    labels = node(CLIENT, sent).split()
     assert labels == ["200"] * 3

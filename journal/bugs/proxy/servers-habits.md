@@ -2,13 +2,12 @@
 
 **Found by** model testers, at uWSGI and Starman.
 
-## TLS that ends without its alert (fixed only for JSON)
+## TLS that ends without its alert (cannot be fixed)
 
 An answer without a length ends with its connection. Over TLS the gateway asks for the closing alert, as RFC 9112 does, so a server that never sends one has every such answer turned into 502.
 A server that crashes in mid-answer sends the same bytes. To accept them would pass on, and store, a cut answer as whole, and the brief forbids silent corruption. Answers with a length or in chunks are not affected.
 
-**Fix.** A JSON object or array shows its own end. The gateway follows its brackets, and accepts a close without the alert once they have all closed. Any other body, or an encoded one, still gets 502.
-The cost is that lines of JSON which are wrongly labelled `application/json` pass as whole if a crash falls just behind the first line, as they do without TLS.
+**A try** accepted such an end behind whole JSON. It [stored a cut answer](cut-json-lines-look-whole.md), and was undone.
 
 ## A process for each connection
 
@@ -22,4 +21,4 @@ have been taken. Closing all of them at once would answer a merely overloaded se
 
 **Cost.** Up to ten new connections a second for each worker while a probe waits. A starved connection still waits about a second, so turning such a server's keep-alive off remains the better way.
 
-**Tests.** tests/faults/test_servers_habits.py, where `bare_close` is expected to fail and `a_crash_cuts` plays the same bytes. `no_closing_alert` and `JsonEnd.*` cover JSON.
+**Tests.** tests/faults/test_servers_habits.py, where `bare_close` is expected to fail and `a_crash_cuts` plays the same bytes. `no_closing_alert`, for JSON, is expected to fail too.

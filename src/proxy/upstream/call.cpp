@@ -158,6 +158,11 @@ bool Call::send_more() {
     const Io result = application_.try_send(unsent_);
     moved |= unsent_.size() < before;
     sent_bytes_ += before - unsent_.size();
+    // The requests behind a cancelled upload must not wait until its server reads on.
+    if (result == Io::blocked && on_placed && !request_.is_whole() && request_.is_abandoned()) {
+      cut_upload({std::nullopt, Ending::broken});
+      break;
+    }
     const bool awaits_server = holds_tail_ && !has_spoken_ && !application_.confirmed_head();
     if (result == Io::blocked || (result == Io::done && awaits_server)) {
       was_held_up_ = true;
@@ -175,11 +180,7 @@ bool Call::send_more() {
     }
     if (!is_uploading_ || request_.stream().must_give_way()) break;
     bool blocked = false;
-    client_trouble_ = request_.read_tail(blocked);
-    if (client_trouble_) {
-      is_uploading_ = false;
-      upload_was_cut_ = !answer_.done();
-    }
+    if (const auto trouble = request_.read_tail(blocked)) cut_upload(*trouble);
     if (blocked || client_trouble_) break;
     take_tail();
   }
@@ -189,6 +190,12 @@ bool Call::send_more() {
   next_count_ = now + kCountPeriod;
   unacknowledged_ = 0;
   return true;
+}
+
+void Call::cut_upload(Trouble trouble) {
+  client_trouble_ = trouble;
+  is_uploading_ = false;
+  upload_was_cut_ = !answer_.done();
 }
 
 // The socket holds megabytes, which a slow application works through long after the last write.
@@ -230,9 +237,6 @@ void Call::on_final_head() {
   final_status_ = head.status;
   reader_ = OutcomeReader(head);
   is_live_ = is_live(head);
-  if (application_.uses_tls() && answer_.framing().kind == Framing::Kind::until_close &&
-      JsonEnd::applies_to(head))
-    json_.emplace();
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
@@ -281,9 +285,7 @@ void Call::parse() {
     if (!is_valid_status(status) || (status < 200 && status != 101)) return;
     on_final_head();
   }
-  const std::string_view part = std::string_view(answer_.body()).substr(known);
-  reader_.add(part);
-  if (json_) json_->add(part);
+  reader_.add(std::string_view(answer_.body()).substr(known));
   if (answer_.done() && answer_.framing().kind == Framing::Kind::length)
     answer_.trailers() = application_.take_trailers();
   if (answer_.done()) reader_.end(answer_.trailers());
@@ -295,10 +297,7 @@ void Call::parse() {
 
 Io Call::try_read() {
   if (application_.must_give_way()) return Io::blocked;
-  Io result = application_.try_receive();
-  if (result == Io::failed && json_ && json_->is_whole() && application_.was_ended_by_peer() &&
-      !application_.was_reset())
-    result = Io::closed;
+  const Io result = application_.try_receive();
   if (result == Io::done && std::exchange(would_be_orphaned_, false)) application_.reset_on_close(true);
   if (result == Io::done) parse();
   if (result == Io::blocked) report_placed();

@@ -2,7 +2,6 @@
 // time, since an application may begin to answer before it has read the request.
 #pragma once
 
-#include "proxy/http/json_end.hpp"
 #include "proxy/http/parser.hpp"
 #include "proxy/request/history.hpp"
 #include "proxy/request/incoming_request.hpp"
@@ -82,6 +81,7 @@ class Call {
   void add_body(std::string_view more, bool is_last);
   void take_tail();
   bool send_more();
+  void cut_upload(Trouble trouble);
   bool has_taken_more();
   /// For how long the other end may do nothing.
   [[nodiscard]] Duration timeout() const;
@@ -136,8 +136,7 @@ class Call {
 
   Parser answer_;
   OutcomeReader reader_;
-  std::optional<JsonEnd> json_;  // if nothing else but TLS's closing alert would show the answer's end
-  int final_status_ = 0;         // until its head has come
+  int final_status_ = 0;  // until its head has come
   Instant answered_;
   bool may_reuse_ = false;
   bool is_live_ = false;
