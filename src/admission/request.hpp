@@ -52,6 +52,7 @@ struct Request {
   bool loses_connection = false;  ///< After its answer.
   Instant probed_until{};         ///< As in SourceEntry.
   Instant granted{};              ///< From its Decision, for settling its permit.
+  Instant sent{};                 ///< Set by Shard::mark_sent().
 
   /// Whether it counts towards its source's and its traits' use. A guest has counted at its home.
   [[nodiscard]] bool is_weighed() const { return !guest && !exempt; }

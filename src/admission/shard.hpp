@@ -40,6 +40,9 @@ class Shard {
   void withdraw(Request request, const Decision& screened);
   /// Takes one whether or not it is free. Follow it with mark_read().
   void take_permit(const Request& request);
+  /// After `go`, one of these two tells from when it counts in its service's rate.
+  void mark_sent(Request& request, Instant now) { limits_.note_sent(request, now); }
+  void mark_never_sent(const Request& request, Instant now) { limits_.note_arrival(request, now); }
   /// One of these two settles a permit.
   void mark_read(const Request& request, Instant now);
   void return_unused(const Request& request);

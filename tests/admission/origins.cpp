@@ -85,7 +85,8 @@ void Origins::on_decision(size_t gateway, size_t shard, const Request& request, 
   Request granted = request;
   granted.granted = decision.granted;
   // The shard may be paused between the permit and the write.
-  in_shard(gateway, shard, 200us, [=, this](Shard&) {
+  in_shard(gateway, shard, 200us, [=, this](Shard& sender) mutable {
+    sender.mark_sent(granted, time.now());
     Application& application = applications[origin_of(gateway)];
     auto& resting = gateways[gateway]->shards[shard].resting;
     if (!resting.empty() && resting.back().second + 1s < time.now()) resting.clear();

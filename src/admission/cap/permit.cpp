@@ -33,6 +33,7 @@ Permit::Permit(Permit&& other) noexcept
 Permit::~Permit() {
   if (shard_ == nullptr || shard_->is_ending_) return;
   if (sent_ == nullptr) {
+    shard_->shard_.mark_never_sent(request_, Clock::now());
     shard_->shard_.return_unused(request_);
     shard_->shard_.schedule(Clock::now());
   } else if (continued_ != nullptr) {
@@ -47,6 +48,7 @@ Permit::~Permit() {
 void Permit::mark_sent(const Endpoint& application) {
   if (shard_ == nullptr) return;
   Counts& counts = shard_->counts_;
+  shard_->shard_.mark_sent(request_, Clock::now());
   application_ = application;
   Counts::Sent* before = std::exchange(sent_, &counts.sent[shard_->index_][counts.number_of(application)]);
   sent_->service.store(request_.service, std::memory_order_relaxed);
@@ -63,6 +65,7 @@ void Permit::report_silence(const std::optional<Endpoint>& own_end) {
 
 void Permit::report_delivered(Instant arrived) {
   if (ShardEnd* shard = shard_) {
+    if (sent_ == nullptr) shard->shard_.mark_sent(request_, Clock::now());  // a passthrough connection
     delivered_ = arrived + kSlack;
     settle(delivered_);
     listener_ = shard;

@@ -33,12 +33,21 @@ void PermitPool::cool(Instant read) {
 }
 
 void PermitPool::cool_sooner(Instant assumed, Instant read) {
-  if (read >= assumed) return;
+  if (read < assumed && stop_cooling(assumed)) cool(read);
+}
+
+void PermitPool::cool_instead(Instant assumed, Instant read) {
+  if (!stop_cooling(assumed)) take();
+  cool(read);
+}
+
+bool PermitPool::stop_cooling(Instant assumed) {
   const Millisecond due = end_of_cooling(assumed);
   std::atomic<std::uint64_t>& slot = cooling_[due % kSlots];
   for (std::uint64_t seen = slot; due_of(seen) == due && count_of(seen) > 0;) {
-    if (slot.compare_exchange_weak(seen, seen - 1)) return cool(read);
+    if (slot.compare_exchange_weak(seen, seen - 1)) return true;
   }
+  return false;
 }
 
 void PermitPool::advance(Instant now) {

@@ -26,6 +26,8 @@ class PermitPool {
   void cool(Instant read);
   /// Corrects an earlier cool(assumed), if `read` is before that.
   void cool_sooner(Instant assumed, Instant read);
+  /// Corrects it either way. A permit that has come free meanwhile is taken again.
+  void cool_instead(Instant assumed, Instant read);
   void advance(Instant now);
 
   [[nodiscard]] int held() const { return held_; }
@@ -37,6 +39,9 @@ class PermitPool {
  private:
   using Millisecond = std::uint64_t;
   static constexpr size_t kSlots = 2048;
+
+  /// Undoes cool(assumed). False if that permit has come free.
+  bool stop_cooling(Instant assumed);
 
   std::atomic<int> held_;
   std::atomic<Millisecond> swept_;

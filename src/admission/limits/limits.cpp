@@ -15,8 +15,14 @@ constexpr double kFewUploads = 4;
 constexpr int kUnreadForEachLeft = 3;
 /// Of its service's part it may take more, since a quick request is unread only for a moment.
 constexpr double kUnreadForEachLeftToItsService = 7;
-/// For `max_rps`, a request has reached its server so long after its grant, unless it is confirmed sooner.
+/// For `max_rps`, a request has reached its server so long after it left, unless it is confirmed sooner.
 constexpr Duration kTimeToArrive = 100ms;
+/// With the second that follows, this outlasts the making of a connection to the server.
+constexpr Duration kTimeToLeave = 600ms;
+
+Instant assumed_arrival(const Request& request) {
+  return request.sent == Instant() ? request.granted + kTimeToLeave : request.sent + kTimeToArrive;
+}
 
 }  // namespace
 
@@ -148,15 +154,21 @@ bool Limits::try_enter(const Request& request, Instant now) {
   if (has_rate) own.granted.take();
   const bool fits = counts_[Counts::in_flight_for(request.service)] <= usable(own.in_flight, now) &&
                     (!has_rate || own.granted.held() <= usable(own.rate, now));
-  if (has_rate) fits ? own.granted.cool(now + kTimeToArrive) : own.granted.give_back();
+  if (has_rate) fits ? own.granted.cool(now + kTimeToLeave) : own.granted.give_back();
   if (!fits) count_in_flight(request, -1);
   if (fits && has_rate && request.exempt) ++own.partners_granted;
   return fits;
 }
 
+void Limits::note_sent(Request& request, Instant now) {
+  Counts::Service& own = counts_.services[request.service];
+  if (own.rate.home > 0) own.granted.cool_instead(assumed_arrival(request), now + kTimeToArrive);
+  request.sent = now;
+}
+
 void Limits::note_arrival(const Request& request, Instant now) {
   Counts::Service& own = counts_.services[request.service];
-  if (own.rate.home > 0) own.granted.cool_sooner(request.granted + kTimeToArrive, now);
+  if (own.rate.home > 0) own.granted.cool_sooner(assumed_arrival(request), now);
 }
 
 void Limits::count_in_flight(const Request& request, int change) {

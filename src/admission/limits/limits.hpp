@@ -60,6 +60,7 @@ class Limits {
 
   /// Takes its places in its service's rate and in flight. False if another shard was quicker.
   bool try_enter(const Request& request, Instant now);
+  void note_sent(Request& request, Instant now);
   /// It has arrived by now or never will, so its second in its service's rate begins no later.
   void note_arrival(const Request& request, Instant now);
   void count_in_flight(const Request& request, int change);
