@@ -158,6 +158,11 @@ class Counts {
   /// Whether a gauge has room for one of a source's, which it may count already. The more a source holds, the
   /// more it must leave free for the others.
   [[nodiscard]] bool has_room(Gauge gauge, std::uint64_t source, double most, bool is_counted = false) const;
+  /// Whether a service has in flight all of this gateway's part of its own limit.
+  [[nodiscard]] bool has_used_its_places(size_t service) const {
+    const Part& part = services[service].in_flight;
+    return part.home > 0 && totals_[in_flight_for(service)] >= part.usable;
+  }
   [[nodiscard]] int permits(Instant now) const {
     const Instant until = limit.until;
     if (now >= until + kShareOutlastsSupervisor) return 0;

@@ -47,6 +47,14 @@ void ShardEnd::spare(std::span<const std::uint64_t> connections, Instant until) 
   node_.channel().send(ipc::Subject::admission, message);
 }
 
+// The next connection could take no detour, so the sites must not wait for a tick to hear of it.
+void ShardEnd::on_link_admitted(size_t service) {
+  if (!counts_.has_used_its_places(service)) return;
+  std::string message(ipc::bytes_of(Note{Note::Kind::filling}));
+  message += ipc::bytes_of(service);
+  node_.channel().send(ipc::Subject::admission, message);
+}
+
 void ShardEnd::settle_continued(Instant now) {
   for (; !continued_.empty() && continued_.front().first <= now; continued_.pop_front()) {
     if (Permit* permit = continued_.front().second) permit->report_read();

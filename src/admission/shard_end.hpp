@@ -23,6 +23,7 @@ struct Note {
     settled,  ///< The permit of a silence with an `own_end`.
     lost,     ///< The request's connection is gone. The supervisor says when to release its permit.
     spare,    ///< An Instant and connections' numbers follow. They are not to be evicted before then.
+    filling,  ///< A service's number follows. A passthrough connection has taken its last place here.
   };
 
   Kind kind = Kind::summary;
@@ -68,6 +69,8 @@ class ShardEnd {
   }
   void on_closed(std::uint64_t connection) { shard().close(connection); }
   void spare(std::span<const std::uint64_t> connections, Instant until);
+  /// A passthrough connection has been given a place.
+  void on_link_admitted(size_t service);
 
   /// With the latest allowance. Call it afresh to screen a request or ask for a permit.
   TimedShard& shard() {

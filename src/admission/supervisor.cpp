@@ -345,6 +345,17 @@ bool Supervisor::passes_on(size_t service) const {
          });
 }
 
+bool Supervisor::note_filling(size_t number, Instant now) {
+  const auto service = std::ranges::find(services_, number, &Service::number);
+  if (service == services_.end() || !counts_.has_used_its_places(number)) return false;
+  service->filling_until = now + kLoanTerm;
+  return std::exchange(service->filling_told, now) <= last_tick_;
+}
+
+bool Supervisor::is_filling(size_t service, Instant now) const {
+  return now < services_[service].filling_until && counts_.has_used_its_places(services_[service].number);
+}
+
 Report Supervisor::own_report(Instant now) {
   Report report;
   report.set_sent_at_ns(now.time_since_epoch().count());

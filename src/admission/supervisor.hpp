@@ -74,6 +74,11 @@ class Supervisor {
   [[nodiscard]] bool has_stand_in(Instant now) const;
   /// Whether a service's new connections should go to another origin, since they could take no detour.
   [[nodiscard]] bool passes_on(size_t service) const;
+  /// A passthrough connection has taken this gateway's last place. `number` is as in Request::service.
+  /// True if the sites should be told at once, which is at most once in a tick.
+  bool note_filling(size_t number, Instant now);
+  /// Whether that was so lately that passes_on() may not show it yet, here or at a sibling.
+  [[nodiscard]] bool is_filling(size_t service, Instant now) const;
   [[nodiscard]] const Door& door() const { return door_; }
   [[nodiscard]] const Share& share() const { return share_; }
   /// Requests a second, without those of flooders.
@@ -119,6 +124,8 @@ class Supervisor {
     Average partners_rate;
     double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.
     std::uint64_t former_hash = 0;  ///< At peers that have yet to reload its new name.
+    Instant filling_until;
+    Instant filling_told;
 
     [[nodiscard]] bool is_offered_in(const Report& report) const {
       return std::ranges::any_of(report.services(),

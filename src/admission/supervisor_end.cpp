@@ -126,6 +126,10 @@ void SupervisorEnd::receive(size_t shard, const ipc::Message& message) {
       supervisor_.spare(shard, ipc::from_bytes<std::uint64_t>(bytes.substr(at)), until);
     return;
   }
+  if (note.kind == Note::Kind::filling) {
+    if (supervisor_.note_filling(ipc::from_bytes<size_t>(bytes), Clock::now())) on_filling();
+    return;
+  }
   if (note.kind != Note::Kind::summary) return custody_.handle(shard, note);
   is_busy_[shard] = !bytes.empty();
   if (const auto summary = decode_summary(as_bytes(bytes))) {

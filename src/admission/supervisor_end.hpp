@@ -40,6 +40,9 @@ class SupervisorEnd {
     return counts_[Counts::in_flight_for(counts_.number_of(service))];
   }
 
+  /// Called between ticks, when Supervisor::is_filling() may have become true.
+  std::function<void()> on_filling = [] {};
+
  private:
   void listen_to_mesh();
   void receive(size_t shard, const ipc::Message& message);

@@ -18,7 +18,12 @@ struct Room {
   std::vector<std::uint64_t>
       closed_services;  ///< The stable_hash() of the name of each that it cannot serve.
   bool takes_regulars = false;
+  /// Likewise, those whose last place here has just been taken. Sites try other gateways first.
+  std::vector<std::uint64_t> filling_services;
 
+  [[nodiscard]] bool is_filling(std::string_view service) const {
+    return std::ranges::count(filling_services, stable_hash(service)) > 0;
+  }
   [[nodiscard]] Room for_service(std::initializer_list<std::string_view> names) const {
     const auto is_closed = [this](auto name) {
       return std::ranges::count(closed_services, stable_hash(name)) > 0;

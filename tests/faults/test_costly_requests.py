@@ -18,7 +18,7 @@ from rig.certificates import certificate
 from rig.client import request_bytes, tally, tls_context
 from rig.mesh import Mesh, Service
 from rig.open_bug import excused_if
-from rig.shell import background, paced, require, sh, spawn, until
+from rig.shell import background, now, paced, require, sh, spawn, together, until
 
 ATTACKER = "100.90.0.2"
 ONE_SHARD = "[gateway]\nworkers = 1\n"
@@ -34,8 +34,7 @@ FLOODS = {"empty_key": b"Idempotency-Key:\r\n" + LONG_LIST, "long_list": LONG_LI
 
 def assert_payments_are_on_time(mesh, name):
     answers = paced(20, 3, lambda n: mesh.ask(key=f"{name}-{n}"))
-    with excused_if(set(tally(answers)) <= {"200", "refused"} and sum(answer.took >= 1 for answer in answers) <= 3):
-        assert sum(answer.status == 200 and answer.took < 1 for answer in answers) >= 57, tally(answers)
+    assert sum(answer.status == 200 and answer.took < 1 for answer in answers) >= 57, tally(answers)
 
 
 def cores_in_use(mesh):
@@ -82,14 +81,14 @@ def test_an_archive_that_the_application_repeats_makes_nobody_late_and_ends_with
     assert_payments_are_on_time(mesh, "after")
 
 
-@pytest.mark.parametrize("kind, cap", [("empty_key", 1000), ("tiny_chunks", 1000), ("long_list", 10_000), pytest.param(
-    "long_list", 1000, id="fills_a_new_mesh", marks=pytest.mark.open_bug("a source that has a new mesh to itself earns all of its cap"))])
-def test_a_flood_that_is_costly_to_read_makes_nobody_late(kind, cap):
+@contextlib.contextmanager
+def flooded_mesh(kind, cap, age=0):
     """The application is nginx, since Python's could not read such requests at the cap."""
     mesh, is_over = Mesh(cap=cap, own_applications=True), threading.Event()
     Path("nginx.conf").write_text(NGINX)
     spawn("nginx", f"nginx -p {Path.cwd()} -c nginx.conf", "app-a")
     mesh.up()
+    time.sleep(age)
     request = b"POST / HTTP/1.1\r\nHost: a\r\n" + FLOODS[kind]
 
     def read(link):
@@ -110,9 +109,47 @@ def test_a_flood_that_is_costly_to_read_makes_nobody_late(kind, cap):
         background(flood)
     try:
         time.sleep(8)
-        assert_payments_are_on_time(mesh, "pay")
+        yield mesh
     finally:
         is_over.set()
+
+
+@pytest.mark.parametrize("kind, cap, age", [("empty_key", 1000, 0), ("tiny_chunks", 1000, 0), ("long_list", 10_000, 0), ("long_list", 1000, 15)])
+def test_a_flood_that_is_costly_to_read_makes_nobody_late(kind, cap, age):
+    """Long lists can fill a cap of 1,000. The next test has that on a new mesh."""
+    with flooded_mesh(kind, cap, age) as mesh:
+        assert_payments_are_on_time(mesh, "pay")
+
+
+@pytest.mark.open_bug("a source that has a new mesh to itself earns all of its cap")
+def test_a_flood_that_fills_a_new_mesh_makes_nobody_late():
+    """Only a refusal at the SYN is excused, and only while demand was over 90% of the cap, below which the door opens."""
+    demands, is_over = [], threading.Event()
+
+    def watch():
+        while True:
+            is_last = is_over.wait(0.2)
+            demands.append((now(), mesh.local("a1")["cap"]["demand_rps"]))
+            if is_last:
+                return
+
+    def pay_all():
+        try:
+            return paced(20, 3, lambda n: (now(), mesh.ask(key=f"pay-{n}")))
+        finally:
+            is_over.set()
+
+    def was_full(began, answer):
+        first = max(sum(at < began - 0.3 for at, _ in demands) - 1, 0)
+        last = sum(at < began + answer.took for at, _ in demands)
+        return any(demand >= 900 for _, demand in demands[first:last + 1])
+    with flooded_mesh("long_list", 1000) as mesh:
+        demands.append((now(), mesh.local("a1")["cap"]["demand_rps"]))
+        payments, _ = together(lambda action: action(), [pay_all, watch])
+    missed = [(began, answer) for began, answer in payments if answer.status != 200 or answer.took >= 1]
+    explained = sum(answer.label == "refused" and answer.took < 1 and was_full(began, answer) for began, answer in missed)
+    with excused_if(len(missed) - explained <= 3):
+        assert len(missed) <= 3, (tally(answer for _, answer in missed), demands)
 
 
 def test_a_strangers_long_chains_of_certificates_make_nobody_late():

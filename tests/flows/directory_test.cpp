@@ -119,6 +119,21 @@ TEST(Doors, SpillFromNearToFarAndRefuseOnlyWhatNobodyCanBear) {
   EXPECT_DOUBLE_EQ(doors.refused_share, 0.05);
 }
 
+TEST(Doors, AvoidAFillingOriginButRefuseNobodyForIt) {
+  std::vector<std::vector<OpenGateway>> origins = {{{0, {0, 1}}, {1, {0, 1}}}, {{2, {0, 1}}}};
+  const auto slots_after = [&](OpenGateway& filling) {
+    filling.is_filling = true;
+    const Doors doors = share_out(origins);
+    EXPECT_EQ(doors.refused_share, 0);
+    std::string slots;
+    for (const auto& [slot, weight] : doors.doors) slots += std::to_string(slot);
+    return slots;
+  };
+  EXPECT_EQ(slots_after(origins[0][0]), "2");
+  EXPECT_EQ(slots_after(origins[1][0]), "1");
+  EXPECT_EQ(slots_after(origins[0][1]), "01");
+}
+
 TEST(Doors, ABusyOriginFirstLosesTheSitesThatHaveAnotherNearby) {
   const auto share_kept = [](Duration to_other) {
     const std::vector<std::vector<OpenGateway>> origins = {{{0, {0.6, 1}, 20ms}}, {{1, {1, 1}, to_other}}};

@@ -8,4 +8,8 @@
 
 **Test.** `test_a_merchant_below_max_rps_is_not_refused`, `test_a_passthrough_link_is_not_refused_while_its_origin_has_places` and `test_passthrough_links_stay_within_max_connections_when_a_gateway_is_added` in `tests/faults/test_service_limits.py`.
 
-**Still open.** A link that comes just as its origin fills is refused, since the site has yet to hear of that and passthrough has no detours. In the tester's two cases, 1 of 25 and 3 or 4 of 40 links are refused; 15 of 25 were before. `test_no_passthrough_link_is_refused_just_as_its_origin_fills` is expected to fail.
+**Links just as an origin fills.** The tester's two cases still had 1 of 25 and 3 or 4 of 40 links refused, since sites heard of a full origin only at the next tick. Now a shard that takes its gateway's last place says so at once. For up to 0.5 s sites then prefer other origins, or else its siblings. It is only a preference: closing the door would refuse short links that a brief wait would serve. Both cases pass, as does `test_no_passthrough_link_is_refused_just_as_its_origin_fills`.
+
+**Cost.** Some links go to a farther origin while a sibling has places. The beacon has a new field, which 0.4.0 ignores.
+
+**Still open.** A link whose SYN is answered before that news reaches its site is refused, as in a burst. Its cookie names the gateway, so no other can take it. A detour was not built: the link would depend on two gateways for life, and survive the restart of neither. `test_no_passthrough_link_is_refused_when_a_burst_fills_its_origin` is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** It takes fast cores. The flood then creeps up to the cap of 1,000, and the door shut as its demand reached 974. The door rations only for light sources, so this one must have earned its rate while it had the mesh to itself, as a large merchant would.
 
-**Not fixed.** That needs another way to earn a rate, and none was tried.
+A flood paced to rise from 70% to 110% of the cap confirmed this. The door shut as demand passed the cap, and 50 of 60 payments were refused.
 
-**Tests.** The case of long lists has a cap of 10,000, so that only its cost limits the flood. `fills_a_new_mesh` is the old case. It is expected to fail by refusals, and never by delays.
+**Not fixed.** A young history takes its whole life for what is usual, so that a new mesh's first merchants are not treated as floods. By its rate, this source looks like one of them. No other way to earn a rate was tried.
+
+**Tests.** Long lists must pass at a cap of 1,000 on a mesh that is 15 s old, where the flood cannot earn its rate. They must also pass on a new mesh with a cap of 10,000, where only its cost limits the flood. `fills_a_new_mesh` is the old case, and fails only when the flood happens to creep. It excuses a refusal at the SYN only if the gateway's demand was then over 90% of the cap.

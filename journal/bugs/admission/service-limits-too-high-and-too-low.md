@@ -15,4 +15,8 @@
 
 **Fix and cost.** See [one table of limits](../../decisions/admission/one-table-of-limits.md). A burst for one of several services now waits too, where it was taken for a frozen application and refused.
 
-**Still open.** On crowded cores `test_max_rps_bounds_every_second` once saw 11 requests for 10. By the code, one that takes over 0.1 s to reach its server is counted too early. Counting from its confirmation alone would leave a slow service only part of its `max_rps`. The test excuses one such request.
+**A request that left late.** On crowded cores `test_max_rps_bounds_every_second` once saw 11 requests for 10. A request counted from 0.1 s after its grant, however late it left. With SYNs to the server lost for half a second, 20 arrived in one second. It now counts from 0.1 s after it leaves, and keeps its place while it connects. `test_max_rps_holds_when_connections_to_the_server_are_slow` shows it.
+
+**Still open.** A server that leaves requests unread for over 0.1 s can read more than `max_rps` in a second. By default a gateway cannot tell that from a slow handler. Counting from the response would leave a service that takes 1 s half of its `max_rps`, which `test_a_slow_service_is_not_refused_below_max_rps` forbids. So `test_max_rps_holds_for_a_server_that_reads_late` is expected to fail.
+
+`test_max_rps_bounds_every_second` must pass. It taps the application's host, and counts a request that was read over 0.1 s late from its delivery.

@@ -16,6 +16,6 @@ While a sibling is silent or deaf, or runs 0.4.0, a gateway keeps to its even pa
 ## What it costs, and what is left
 
 - A request at a service's limit may wait 1.5 s for its refusal, which came at once before.
-- A request counts for `max_rps` from its confirmation, or from 0.1 s after its grant if that is sooner. So a slow service gets 91% of the value, by arithmetic.
+- A request counts for `max_rps` from its confirmation, or from 0.1 s after it left the gateway if that is sooner. So a slow service gets 91% of the value, by arithmetic.
 - These limits are weaker than the cap. A sibling that is cut off but still has clients keeps its even part beside its heir's, and links that it holds beyond that part are not counted after those 10 s. A restart forgets the last second of `max_rps`.
 - A request that was confirmed and then times out has its connection closed, and so gives up its place.

@@ -87,7 +87,8 @@ void GatewayLogic::set_room(Room room, Instant now) {
   if (differs_notably(room_.wanted, published_room_.wanted) ||
       differs_notably(room_.bearable, published_room_.bearable) ||
       room_.takes_regulars != published_room_.takes_regulars ||
-      room_.closed_services != published_room_.closed_services) {
+      room_.closed_services != published_room_.closed_services ||
+      room_.filling_services != published_room_.filling_services) {
     send_beacons(now);
   }
 }
@@ -114,6 +115,7 @@ std::string GatewayLogic::beacon() {
   beacon.set_bearable(static_cast<float>(room_.bearable));
   beacon.set_takes_regulars(room_.takes_regulars);
   beacon.mutable_closed_services()->Assign(room_.closed_services.begin(), room_.closed_services.end());
+  beacon.mutable_filling_services()->Assign(room_.filling_services.begin(), room_.filling_services.end());
   return message.SerializeAsString();
 }
 

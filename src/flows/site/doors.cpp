@@ -56,9 +56,7 @@ double give_wanted(Weights& weights, std::span<const Origin> origins) {
   return left;
 }
 
-}  // namespace
-
-Doors share_out(std::span<const Origin> origins) {
+Doors share_by_room(std::span<const Origin> origins) {
   Weights weights{};
   double left = give_wanted(weights, origins);
   for (const Origin& origin : origins) {
@@ -77,6 +75,27 @@ Doors share_out(std::span<const Origin> origins) {
     if (!result.for_regulars.empty()) break;
   }
   return result;
+}
+
+}  // namespace
+
+// A filling gateway may have taken its origin's last place, which its siblings have yet to hear.
+Doors share_out(std::span<const Origin> origins) {
+  const auto is_filling = [](const Origin& origin) {
+    return std::ranges::any_of(origin, &OpenGateway::is_filling);
+  };
+  if (std::ranges::none_of(origins, is_filling)) return share_by_room(origins);
+  for (const bool avoids_siblings : {true, false}) {
+    std::vector<Origin> others(origins.begin(), origins.end());
+    for (Origin& origin : others) {
+      const bool avoids_all = avoids_siblings && is_filling(origin);
+      for (OpenGateway& gateway : origin) {
+        if (avoids_all || gateway.is_filling) gateway.room = {};
+      }
+    }
+    if (Doors doors = share_by_room(others); doors.refused_share == 0) return doors;
+  }
+  return share_by_room(origins);
 }
 
 }  // namespace seawall::flows

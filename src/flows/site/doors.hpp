@@ -14,6 +14,7 @@ struct OpenGateway {
   filter::GatewaySlot slot = 0;
   Room room;
   Duration round_trip{};
+  bool is_filling = false;  ///< See Room::filling_services.
 };
 
 struct Doors {

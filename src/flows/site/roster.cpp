@@ -53,7 +53,8 @@ void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beaco
   entry.room = Room{as_share(beacon.wanted()),
                     as_share(beacon.bearable()),
                     {beacon.closed_services().begin(), beacon.closed_services().end()},
-                    beacon.takes_regulars()};
+                    beacon.takes_regulars(),
+                    {beacon.filling_services().begin(), beacon.filling_services().end()}};
 }
 
 void Roster::take_regulars(NodeId from, const v1::GatewayMessage::Regulars& listed) {
@@ -142,10 +143,12 @@ std::optional<Doors> Roster::doors_for(const config::Service& service) const {
       const auto slot = std::ranges::find(slots_, gateway.id);
       if (slot == slots_.end() || !is_usable(gateway.id)) continue;
       const bool is_preferred = preferred_.empty() || preferred_.contains(gateway.id);
+      const Room& room = *entries_.at(gateway.id).room;
       by_preference[is_preferred].push_back(
           {static_cast<filter::GatewaySlot>(slot - slots_.begin()),
-           entries_.at(gateway.id).room->for_service({service.name, former_name}),
-           mesh_.find_peer(gateway.id)->round_trip + (is_preferred ? 0s : kFurtherThanAny)});
+           room.for_service({service.name, former_name}),
+           mesh_.find_peer(gateway.id)->round_trip + (is_preferred ? 0s : kFurtherThanAny),
+           room.is_filling(service.name) || room.is_filling(former_name)});
     }
     for (auto& [is_preferred, open] : by_preference) {
       const Duration round_trip = std::ranges::min(open, {}, &OpenGateway::round_trip).round_trip;

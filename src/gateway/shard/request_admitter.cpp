@@ -196,6 +196,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
       return decide({});
     }
     is_open_ = true;
+    is_passthrough_ = query.is_passthrough;
     ++admitter_.report_.levels.requests;
     admitter_.report_.counts.later_requests += query.is_first || query.passage != nullptr ? 0 : 1;
     request_ = admitter_.describe(query, now);
@@ -309,6 +310,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     if (decision.is_refusal()) return refuse(refusal_for(decision), decision.move_client);
     request_.granted = decision.granted;
     permit_.emplace(admitter_.admission_, request_);
+    if (is_passthrough_) admitter_.admission_.on_link_admitted(request_.service);
     if (request_.kind == admission::Request::Kind::brief && !unanswered_.is_linked()) {
       unanswered_.since = screened_.screened;
       unanswered_.service = &service_;
@@ -377,6 +379,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   admission::Request request_;
   admission::Decision screened_;
   std::uint32_t hops_ = 0;
+  bool is_passthrough_ = false;
 
   std::string service_;
   proxy::Keyed keyed_;

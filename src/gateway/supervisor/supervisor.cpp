@@ -108,6 +108,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
     if (const auto wanted = mesh::decode<proxy::wire::BodyTrial>(as_bytes(message.bytes)))
       applications_.health().request_trial(*wanted);
   });
+  admission_.on_filling = [this] { publish_room(); };
   applications_.health().on_change = [this] { share_conditions(); };
   share_conditions();
   ticket_rotation_.set(ticket_keys_.next_due());
@@ -349,7 +350,16 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
   if (admission_.supervisor().share().total() == 0) lacks_.insert("a share");
   can_serve_ =
       std::ranges::includes(predecessor_lacked_, lacks_) || (takes_requests && admission_.hosts() > 0);
-  handlers_.on_room(std::move(room));
+  room_ = std::move(room);
+  publish_room();
+}
+
+void Supervisor::publish_room() {
+  std::vector<bool> has_places(node_.config().services.size());
+  for (size_t index = 0; index < has_places.size(); ++index)
+    has_places[index] = !admission_.supervisor().is_filling(index, Clock::now());
+  room_.filling_services = closed_services(node_.config(), setup_, has_places);
+  handlers_.on_room(room_);
 }
 
 void Supervisor::tick(Instant now) {

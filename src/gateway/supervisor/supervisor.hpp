@@ -87,6 +87,7 @@ class Supervisor {
   void share_partners();
   void share_backlogs();
   void offer_room(const std::vector<bool>& healthy);
+  void publish_room();
   void tick(Instant now);
   /// Returns which services have a healthy application.
   std::vector<bool> share_conditions();
@@ -128,6 +129,7 @@ class Supervisor {
   bool is_dismissed_ = false;
   bool is_shut_ = false;
   bool is_leaving_ = false;
+  flows::Room room_;
   std::set<std::string> lacks_;
   std::set<std::string> predecessor_lacked_;
   bool can_serve_ = false;
