@@ -10,7 +10,6 @@
 | Keys | A retry runs again if containers or virtual machines that make a majority are restored together, if a lone gateway is restored with every node that knew of its later keys, or if an upgrade from before 0.3.0 both replaces `ledger.key` and adds another mesh's disk |
 | Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bugs/ledger/chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
 | Keys | A claim that was already sent when the links failed can get `key_held` without a majority's word. A lost key's name is lost if a voter's disk fills while it is down |
-| Keys | A key that 0.4.0 stored behind a redirect still needs its note for `resolve-all` to renew the redirect. Without it, a retry runs one retention after the loss. A site that was added after a controller's snapshot, and deleted after its restore, is not awaited, so paid keys can run again |
 | Restarts | A shard parses a changed CA file on its loop. A profile that is damaged while a restart waits still ends the successor |
 | Rules | Every withheld response writes a warning, without a limit. A rule may name a service that does not exist |
 | Applications | If all of a service's servers are replaced at once, a broken one can get requests until its first check ends. A Connect stream's error counts as a success |

@@ -57,8 +57,12 @@ Profile Profile::load(const Path& folder) {
   profile.mesh = config::parse_mesh_config(profile.mesh_text, absolute(description));
   profile.mesh.recorded_slots = read_slots(folder);
   profile.fingerprint = fingerprint_of(folder);
-  profile.revoked_serials =
-      absl::StrSplit(read_file(folder / files::kRevoked), absl::ByAnyChar("\r\n"), absl::SkipEmpty());
+  const std::string revoked = read_file(folder / files::kRevoked);
+  for (const auto line : absl::StrSplit(revoked, absl::ByAnyChar("\r\n"), absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> entry = absl::StrSplit(line, kWasTheSite);
+    profile.revoked_serials.insert(entry.first);
+    if (!entry.second.empty()) profile.deleted_sites.insert(entry);
+  }
 
   const KeyPair own = KeyPair::read(folder / files::kOwnStem);
   const auto self = identity_of(own.certificate.get());

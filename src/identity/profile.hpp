@@ -2,6 +2,7 @@
 // keys.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 
@@ -23,6 +24,9 @@ constexpr const char* kKnockKey = "knock.key";
 constexpr const char* kLedgerKey = "ledger.key";
 }  // namespace files
 
+/// files::kRevoked has a serial on each line. For a deleted site, another line has this and its name too.
+constexpr const char* kWasTheSite = " was the site ";
+
 /// The same for every profile of one `seawall init`, and another once the mesh or the revocations change.
 std::string fingerprint_of(const Path& folder);
 
@@ -36,6 +40,7 @@ struct Profile {
   Identity self;
   std::string authority;  ///< Its certificate, in PEM.
   std::set<std::string> revoked_serials;
+  std::map<std::string, std::string> deleted_sites;  ///< Their names, by their last serials.
   std::string fingerprint;
   std::string knock_key;
   /// For both ends of TLS 1.3. It shows our certificate and demands one from the mesh's authority.

@@ -73,6 +73,15 @@ class Authority {
     return fs::remove(record(name));
   }
 
+  /// A controller on a snapshot may never have heard of a site that carried payments.
+  void note_deletion(const std::string& name) {
+    if (!exists(record(name))) return;
+    const Identity holder = identity_of(read_certificate(record(name)).get()).value();
+    const Path list = folder_ / files::kRevoked;
+    if (holder.role == Role::site)
+      write_file(list, read_file(list) + holder.serial + kWasTheSite + name + "\n");
+  }
+
   void issue_into(const Path& profile, const Subject& subject) {
     issue(pair_, subject).write(profile / files::kOwnStem);
     write_file(record(subject.name), read_file(profile / (std::string(files::kOwnStem) + ".pem")));
@@ -193,7 +202,9 @@ Provisioned provision_from(const std::string& text, const Path& description, con
   Authority authority(out, mesh.name);
   authority.adopt(mesh, text);
   for (const std::string& name : authority.holders()) {
-    if (!holders.contains(name) && authority.revoke(name)) result.revoked.push_back(name);
+    if (holders.contains(name)) continue;
+    authority.note_deletion(name);
+    if (authority.revoke(name)) result.revoked.push_back(name);
   }
   for (const auto& [name, holder] : holders) {
     // A profile that was moved to its node keeps its key there; only the shared files are written again.

@@ -3,6 +3,8 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "identity/profile.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -57,7 +59,9 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
       station_(node, {.on_message = std::bind_front(&ControllerEnd::receive, this),
                       .on_session = [this](NodeId peer) { heard_.erase(peer); }}),
       ticker_(node.loop(), kPeriod, [this](Instant now) { tick(now); }) {
-  note_ledgers(station_.keeper()->all());
+  const Reaches own = station_.keeper()->all();
+  note_ledgers(own);
+  kept_since_ms_[node.self().id] = own.kept_since_ms();
   store.on_leadership([this](std::optional<store::Term>) { is_loaded_ = false; });
   node.add_needs([this] {
     std::vector<std::string> needs;
@@ -109,8 +113,8 @@ void ControllerEnd::tick(Instant now) {
   const size_t nodes = node_.config().gateways().size() + node_.config().controllers.size();
   if (now - started_ < kSettling && known.healths.size() < nodes) return;
 
-  std::string summary = fmt::format("{} {} {} {}", station_.roster().version(), hash_of(known.wish),
-                                    known.expired.count(), known.ledgers.size());
+  std::string summary = fmt::format("{} {} {} {} {}", station_.roster().version(), hash_of(known.wish),
+                                    known.expired.count(), known.ledgers.size(), known.deleted_sites.size());
   known.key_record = registrar_.review(
       station_.roster().key_record(), key_uses_in(known.healths, station_.roster()),
       node_.config().ledger.retention, last_.stuck_ranges == 0, now, marked_uses_in(known.healths));
@@ -157,7 +161,12 @@ PlacementInputs ControllerEnd::inputs() const {
       .absences = absences_.absences(),
       .least_version = has_lost_rosters_ ? least_version_of(store_) : 0,
       .replaced_ms = replacement_of(store_.epoch(), station_.roster()),
-      .resumed_ms = store_.epoch().resumed_ms};
+      .resumed_ms = store_.epoch().resumed_ms,
+      .deleted_sites = node_.profile().deleted_sites};
+  for (const config::Controller& controller : node_.config().controllers) {
+    if (const auto kept = kept_since_ms_.find(controller.id); kept != kept_since_ms_.end())
+      inputs.controllers_kept_since_ms = std::max(inputs.controllers_kept_since_ms, kept->second);
+  }
   for (const config::Member* site : node_.config().members()) {
     if (site->role != config::Role::site) continue;
     const auto kept = kept_since_ms_.find(site->id);

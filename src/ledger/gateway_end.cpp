@@ -219,6 +219,13 @@ void GatewayEnd::survey(const std::optional<Key>& after, size_t limit, Surveys::
                std::move(on_result));
 }
 
+void GatewayEnd::survey_redirects(Duration span, Surveys::OnResult on_result) {
+  Survey survey;
+  survey.set_redirects_within_s(span / 1s);
+  surveys_.ask(std::move(survey), claimant_->owner().layout().all_voters(), Clock::now(),
+               std::move(on_result));
+}
+
 std::set<std::string> GatewayEnd::silent_owners(const Attempts& attempts) const {
   std::set<std::string> names;
   for (const Attempt& attempt : attempts) {

@@ -24,6 +24,8 @@ class GatewayEnd {
   /// Gives for each key the finding of the last request that followed its redirects, or else its own.
   void look_up_latest(const std::set<Key>& keys, std::function<void(const Findings&)> on_findings);
   void survey(const std::optional<Key>& after, size_t limit, Surveys::OnResult on_result);
+  /// Those that were followed within `span`. Of a long log it gives only the oldest.
+  void survey_redirects(Duration span, Surveys::OnResult on_result);
 
   /// A key that it has made from text is in the ledger, which proves its secret.
   void note_found_key();

@@ -64,6 +64,49 @@ def test_no_key_runs_again_after_an_edit_while_the_ledger_awaits_a_site(site):
     assert most_runs == 1
 
 
+UNSEEN = pytest.mark.open_bug("a controller on a copy of its blocks looks like one that rebooted, beside a site that never ran")
+
+
+@pytest.mark.parametrize("copy, deleted", [("files", "after_the_start"), ("files", "before_the_start"), pytest.param("blocks", "after_the_start", marks=UNSEEN)])
+def test_no_key_runs_again_when_a_site_that_is_newer_than_the_snapshot_is_deleted(copy, deleted):
+    mesh = two_sites(origins={"a": ["a1"], "b": ["b1"]})
+    links = mesh.sites.pop("s1")
+    mesh.up()
+    await_keys(mesh, "first")
+    snapshot(mesh, "c-1")
+    if copy == "blocks":  # this file then comes back with its inode
+        sh("ln -f state-c-1/ledger-reach snapshot/state-c-1/")
+    cut_power(mesh, "a1")
+    await_keys(mesh, "without-a1")
+    cut_power(mesh, "b1", "s2")
+    mesh.sites["s1"] = links
+    mesh.init()
+    mesh.reload("c-1")
+    mesh.install("a1")
+    mesh.start("a1", "s1")
+    await_keys(mesh, "without-b1")
+    keys = pay_new(mesh, "pay")
+    cut_power(mesh, "a1", "c-1", "s1")
+    sh("rm -r state-c-1; mv snapshot/* .") if copy == "blocks" else restore()
+    survivors = ("b1", "c-1", "s2")
+    if deleted == "after_the_start":
+        mesh.start(*survivors)
+        require(says(mesh, "known only to a1"), "the ledger does not wait")
+    del mesh.sites["s1"]
+    mesh.init()
+    for name in mesh.nodes():
+        mesh.install(name)
+    mesh.reload(*survivors) if deleted == "after_the_start" else mesh.start(*survivors)
+    await_answers(mesh)
+    runs_again = until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 30 if copy == "blocks" else 8)
+    with excused_if(max(map(mesh.runs, keys)) == 2):
+        assert not runs_again
+    if not runs_again:
+        assert says(mesh, "s1 may know of later voters")
+        mesh.start("a1")
+        assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8} and mesh.ask(key="new").status == 200, 40)
+
+
 @pytest.mark.parametrize("a1", ["down", "blank"])
 def test_a_gateway_that_never_stopped_does_not_vouch_for_a_controller_on_a_snapshot(a1):
     mesh = two_origins()

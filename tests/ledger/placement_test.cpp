@@ -47,7 +47,9 @@ class Placing {
                                                 .ledgers = ledgers,
                                                 .absences = absences.absences(),
                                                 .resumed_ms = resumed_ms,
-                                                .sites = sites});
+                                                .sites = sites,
+                                                .controllers_kept_since_ms = controllers_kept_since_ms,
+                                                .deleted_sites = deleted_sites});
     roster = placement.next.value_or(roster);
     return placement;
   }
@@ -80,6 +82,8 @@ class Placing {
   AbsenceClock absences;
   std::uint64_t resumed_ms = 1;
   std::map<std::string, std::optional<std::uint64_t>> sites{{"s1", 1}, {"s2", 1}};
+  std::uint64_t controllers_kept_since_ms = 1;
+  std::map<std::string, std::string> deleted_sites;
 
  private:
   std::uint64_t runs_ = 0;
@@ -138,6 +142,24 @@ TEST(Placement, OnlyABlankGatewayCannotVouchForARebootedController) {
     placing.step(true);
     EXPECT_EQ(placing.settle(), "");
     EXPECT_THAT(placing.roster.checked_sites(), testing::ElementsAre("s2"));
+  }
+}
+
+TEST(Placement, ASiteThatCameAndWentUnseenIsAwaitedOnlyAfterARestore) {
+  for (const bool was_seen : {false, true}) {
+    for (const bool is_restored : {false, true}) {
+      Placing placing(2, 1);
+      placing.healths.erase({0});
+      EXPECT_EQ(placing.settle(), "");
+      placing.deleted_sites["0A"] = "s3";
+      if (was_seen) placing.settle();
+      for (const auto& [node, health] : placing.healths) placing.start(node.value);
+      ++placing.resumed_ms;
+      placing.controllers_kept_since_ms += is_restored ? 1 : 0;
+      EXPECT_EQ(placing.settle(), is_restored && !was_seen
+                                      ? "some keys may be known only to g0; and s3 may know of later voters"
+                                      : "");
+    }
   }
 }
 

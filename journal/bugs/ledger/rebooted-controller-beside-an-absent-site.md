@@ -11,7 +11,7 @@
 
 **Cost.** Deleting a site makes one more roster. A gateway whose log has forgotten its progress now counts as blank too.
 
-**Not covered.** A site that was added after the snapshot and deleted after the restore is in neither list.
+A site that was [added after the snapshot](site-newer-than-the-snapshot.md) and deleted after the restore is in neither list.
 
 ## The refusal that stays
 

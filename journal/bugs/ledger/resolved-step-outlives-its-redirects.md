@@ -8,6 +8,13 @@
 
 **Fix.** A follower also stores a record that names its chain's first step. That is a key like any other, so a full disk does not evict it. A refusal to resolve would not have helped, since the redirect expires all the same.
 
-**Cost.** Two more records for each request that follows a redirect. A key of 0.4.0 has no such record, and still depends on its note.
+**Cost.** Two more records for each request that follows a redirect.
+
+**Keys of 0.4.0** have no such record. A developer saw that by reading, and a test with that release charged twice. But 0.4.0 does store a copy of each redirect with its follower.
+So if a note does not lead to its key, `resolve-all` asks the voters for those copies, from a minute before the loss onwards. It derives the next step from each, and so finds the chain.
+
+**The search's cost.** Up to 3 s for each call that has such a key. It then stops, as it does at 100,000 redirects, so that a large ledger cannot hold up the resolving.
+
+**Not covered.** For a key of 0.4.0 without a note, a copy beyond those bounds is missed. So is one that only voters on 0.4.0 have, or that a dying gateway never stored.
 
 **Tests.** `test_resolved_chains.py`.

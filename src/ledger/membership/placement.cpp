@@ -37,12 +37,7 @@ class Placer {
     const Layout layout(current_);
     const bool is_first = current_.histories().empty();
     const bool lacks_past = take_predecessors() || (is_first && have_most_imports_failed(seats));
-    for (const auto& [site, kept_since_ms] : inputs_.sites) {
-      if (!kept_since_ms || *kept_since_ms > current_.checked_keepers()) unsure_sites_.insert(site);
-    }
-    for (const std::string& site : current_.checked_sites()) {
-      if (!inputs_.sites.contains(site)) unsure_sites_.insert(site);
-    }
+    find_unsure_sites();
     const bool may_be_old = has_store_restarted() && !unsure_sites_.empty();
     if (!is_first && (is_replaced() || may_be_old)) {
       look_for_missed_terms(Seats(current_));
@@ -143,6 +138,24 @@ class Placer {
     return std::cmp_greater_equal(std::ranges::count_if(voters_, has_failed), seats.majority());
   }
 
+  void find_unsure_sites() {
+    for (const auto& [site, kept_since_ms] : inputs_.sites) {
+      if (!kept_since_ms || *kept_since_ms > current_.checked_keepers()) unsure_sites_.insert(site);
+    }
+    for (const std::string& site : current_.checked_sites()) {
+      if (!inputs_.sites.contains(site)) unsure_sites_.insert(site);
+    }
+    // A site may have come and gone since a controller's files were copied.
+    if (inputs_.controllers_kept_since_ms <= current_.checked_controllers()) return;
+    for (const auto& [serial, site] : inputs_.deleted_sites) {
+      if (!is_deletion_checked(serial)) unsure_sites_.insert(site);
+    }
+  }
+
+  [[nodiscard]] bool is_deletion_checked(const std::string& serial) const {
+    return std::ranges::count(current_.checked_deletions(), serial) > 0;
+  }
+
   /// A roster of 0.4.0 names no start, but it is the last if most controllers have run ever since.
   [[nodiscard]] bool has_store_restarted() const {
     if (current_.checked_start() == inputs_.resumed_ms) return false;
@@ -190,6 +203,10 @@ class Placer {
     for (const auto& [site, kept_since_ms] : inputs_.sites) {
       next_.add_checked_sites(site);
       next_.set_checked_keepers(std::max(next_.checked_keepers(), kept_since_ms.value_or(0)));
+    }
+    next_.set_checked_controllers(std::max(next_.checked_controllers(), inputs_.controllers_kept_since_ms));
+    for (const auto& [serial, site] : inputs_.deleted_sites) {
+      if (!is_deletion_checked(serial)) next_.add_checked_deletions(serial);
     }
   }
 

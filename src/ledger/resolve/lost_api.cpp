@@ -3,9 +3,9 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/resolve/first_steps.hpp"
 #include "ledger/resolve/key_search.hpp"
 #include "ledger/resolve/lost_id.hpp"
-#include "ledger/resolve/resolver.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -164,34 +164,6 @@ std::string objection(const GatewayEnd& gateway, const Order& order, const Findi
   return refusal ? Json::parse(refusal->body).at("error").get<std::string>() : "";
 }
 
-std::optional<Key> key_before(Key key) {
-  for (auto byte = key.rbegin(); byte != key.rend();) {
-    if ((*byte++)-- != 0) return key;
-  }
-  return std::nullopt;
-}
-
-/// The changes are in the order of their keys. Only its note tells the first step of a key from 0.4.0.
-void change_with_first_steps(GatewayEnd& gateway, std::vector<KeyChange> changes, size_t next,
-                             const std::function<void(const ChangeFailures&)>& on_done) {
-  if (next == changes.size() || changes[next].resolution.state == State::released)
-    return change_keys(gateway, changes, on_done);
-  const std::optional<Key> after = key_before(changes[next].attempts.front().key);
-  gateway.survey(
-      after, kMaxKeys,
-      [&gateway, changes = std::move(changes), next, on_done](const Surveys::Result& survey) mutable {
-        for (; next < changes.size(); ++next) {
-          const Key& key = changes[next].attempts.front().key;
-          if (survey.notes.size() == kMaxKeys && key > survey.notes.rbegin()->first) break;
-          if (!survey.notes.contains(key)) continue;
-          if (const auto note = gateway.keyring().open_note(key, survey.notes.at(key)))
-            changes[next].first_step = gateway.keyring().key_of(
-                {.service = note->service, .key = note->key, .account = note->account});
-        }
-        change_with_first_steps(gateway, std::move(changes), next, on_done);
-      });
-}
-
 void resolve_all(GatewayEnd& gateway, const EncodeAnswer& encode_answer, const http::Request& request,
                  const http::Respond& respond) {
   const Json fields = request.json();
@@ -216,7 +188,7 @@ void resolve_all(GatewayEnd& gateway, const EncodeAnswer& encode_answer, const h
       }
     }
     change_with_first_steps(
-        gateway, std::move(changes), 0,
+        gateway, std::move(changes),
         [orders, refused, unchanged, respond](const ChangeFailures& failures) mutable {
           for (const auto& [key, failure] : failures)
             refused.push_back({{"id", orders->at(key).id.to_string()}, {"error", failure.reason}});

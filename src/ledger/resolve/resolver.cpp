@@ -37,14 +37,6 @@ std::deque<Attempt> steps_of(const KeyChange& change) {
   return steps;
 }
 
-/// The keys of the redirects that lead from the first step to `key`.
-std::set<Key> steps_before(const Key& key, Key step, const Keyring& keyring) {
-  std::set<Key> steps;
-  for (; step != key && steps.size() < kMaxRedirects; step = keyring.key_after_redirect(step))
-    steps.insert(step);
-  return step == key ? steps : std::set<Key>();
-}
-
 class Resolver : public std::enable_shared_from_this<Resolver> {
  public:
   using OnDone = std::function<void(const Key&, std::optional<ChangeFailure>)>;
@@ -115,6 +107,13 @@ class Resolver : public std::enable_shared_from_this<Resolver> {
 };
 
 }  // namespace
+
+std::set<Key> steps_before(const Key& key, Key step, const Keyring& keyring) {
+  std::set<Key> steps;
+  for (; step != key && steps.size() < kMaxRedirects; step = keyring.key_after_redirect(step))
+    steps.insert(step);
+  return step == key ? steps : std::set<Key>();
+}
 
 void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
                  std::function<void(const ChangeFailures&)> on_done) {

@@ -17,6 +17,9 @@ struct ChangeFailure {
 };
 using ChangeFailures = std::map<Key, ChangeFailure>;
 
+/// The keys of the redirects that lead from `step` to `key`, if any do.
+std::set<Key> steps_before(const Key& key, Key step, const Keyring& keyring);
+
 /// Calls back once, with the keys that are not known to have ended as asked.
 void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
                  std::function<void(const ChangeFailures&)> on_done);

@@ -3,11 +3,12 @@
 namespace seawall::ledger {
 
 constexpr Duration kPatience = 3s;
+constexpr size_t kMaxRedirects = 100'000;
 
 void Surveys::ask(Survey survey, const std::set<NodeId>& voters, Instant now, OnResult on_result) {
   survey.set_id(++asked_);
   pending_[asked_] = {
-      survey.limit(), now + kPatience, {.unheard = {voters.begin(), voters.end()}}, std::move(on_result)};
+      survey, now + kPatience, {.unheard = {voters.begin(), voters.end()}}, std::move(on_result)};
   for (const NodeId voter : voters) station_.send({voter, mesh::kVoterLane}, wrap(Kind::survey, survey));
 }
 
@@ -21,7 +22,16 @@ void Surveys::receive(NodeId from, std::string_view body) {
     std::string& note = result.notes[item->attempt.key];
     if (note.empty()) note = item->blob;
   }
-  while (result.notes.size() > pending->second.limit) result.notes.erase(std::prev(result.notes.end()));
+  Survey& survey = pending->second.survey;
+  while (result.notes.size() > survey.limit()) result.notes.erase(std::prev(result.notes.end()));
+
+  for (const std::string& bytes : reply->redirects()) {
+    if (const auto key = parse_key(bytes)) result.redirects.insert(*key);
+  }
+  if (reply->more_from() == 0 || result.redirects.size() >= kMaxRedirects) return;
+  result.unheard.push_back(from);
+  survey.set_redirects_from(reply->more_from());
+  station_.send({from, mesh::kVoterLane}, wrap(Kind::survey, survey));
 }
 
 void Surveys::tick(Instant now) {

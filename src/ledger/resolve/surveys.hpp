@@ -1,4 +1,4 @@
-// Asks every voter for the keys whose outcome is lost.
+// Asks every voter for the keys whose outcome is lost, or for the redirects that may lead to them.
 #pragma once
 
 #include "ledger/membership/station.hpp"
@@ -10,6 +10,7 @@ class Surveys {
   struct Result {
     std::map<Key, std::string> notes;  ///< Of the first keys, in order. A note is empty if no voter has it.
     std::vector<NodeId> unheard;
+    std::set<Key> redirects;
   };
   using OnResult = std::function<void(Result)>;
 
@@ -22,7 +23,7 @@ class Surveys {
 
  private:
   struct Pending {
-    size_t limit = 0;
+    Survey survey;
     Instant deadline;
     Result result;
     OnResult on_result;

@@ -459,6 +459,25 @@ void Book::read(Position from, size_t limit, std::vector<std::optional<Attempt>>
   commit();
 }
 
+// Each follower stores copies of its redirects. Footprints and marks look like those, but have no origin.
+Position Book::list_redirects(Position from, Duration span, std::set<Key>& keys) {
+  constexpr Position kPart = 8192;  // claims wait meanwhile
+  from = std::max(from, store_.begin());
+  for (const Head::Age& step : head_.ages()) {
+    if (age_since(step.running_ms() / 1000) > span / 1s) from = std::max(from, step.end());
+  }
+  for (const Position until = std::min(from + kPart, store_.end()); from < until;) {
+    for (const storage::Record& record : store_.read(from, until - from)) {
+      ++from;
+      const auto attempt = std::bit_cast<Attempt>(record);
+      if (record.blob < storage::kFiller && attempt.state == State::done && attempt.is_supplied() &&
+          attempt.origin != OriginId())
+        keys.insert(attempt.key);
+    }
+  }
+  return from < store_.end() ? from : 0;
+}
+
 std::optional<Book::Specimen> Book::specimen() {
   constexpr Position kLastRecords = 4096;
   const auto specimen_of = [this](const Attempt& stored) {

@@ -11,7 +11,9 @@
 
 #include <map>
 
+#include <set>
 #include "base/time.hpp"
+
 #include "ledger/attempt.hpp"
 #include "ledger/ledger.pb.h"
 #include "ledger/storage/paged_vector.hpp"
@@ -114,6 +116,9 @@ class Book {
   /// The records from there on: some, unless that is the end. Those that are lost are empty. Call it when the
   /// book has just been committed.
   void read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out);
+  /// Adds the keys of redirects that were followed within `span`, and some others, from one part of the log.
+  /// Returns where the next part begins, or 0 after the last.
+  Position list_redirects(Position from, Duration span, std::set<Key>& keys);
   /// The newest that it finds. It tries the last records, a sample of the rest, and the open keys. Call it
   /// when the book has just been committed.
   std::optional<Specimen> specimen();

@@ -35,6 +35,15 @@ Head::Progress without_answers(Head::Progress progress) {
   return progress;
 }
 
+SurveyReply list_redirects(Book& book, const Survey& survey) {
+  SurveyReply reply;
+  reply.set_id(survey.id());
+  std::set<Key> keys;
+  reply.set_more_from(book.list_redirects(survey.redirects_from(), survey.redirects_within_s() * 1s, keys));
+  for (const Key& key : keys) reply.add_redirects(std::string(as_text(key)));
+  return reply;
+}
+
 /// Turns a reply whose commit has failed into abstentions.
 std::string withdraw_votes(std::string_view reply) {
   std::string withdrawn = begin_reply(take<ReplyHead>(reply)->batch, 0);
@@ -352,6 +361,7 @@ Vote::Kind Voter::decide(const Item& ask, const Attempts& rivals, bool is_over) 
 
 SurveyReply Voter::answer_survey(const Survey& survey) {
   Book& book = run_->book;
+  if (survey.redirects_within_s() > 0) return list_redirects(book, survey);
   const std::optional<Key> after = parse_key(survey.after());
   const absl::flat_hash_set<std::uint64_t> live(survey.live_runs().begin(), survey.live_runs().end());
   std::vector<Key> keys;
