@@ -158,8 +158,9 @@ bool Call::send_more() {
     const Io result = application_.try_send(unsent_);
     moved |= unsent_.size() < before;
     sent_bytes_ += before - unsent_.size();
-    // The requests behind a cancelled upload must not wait until its server reads on.
-    if (result == Io::blocked && on_placed && !request_.is_whole() && request_.is_abandoned()) {
+    // A cancelled upload must not keep its turn and its key until its server reads on. Once it has been
+    // answered, its client may have left with the rest still in our socket.
+    if (result == Io::blocked && final_status_ == 0 && !request_.is_whole() && request_.is_abandoned()) {
       cut_upload({std::nullopt, Ending::broken});
       break;
     }
