@@ -22,7 +22,8 @@ void run(const node::Directories& directories, store::Force force) {
   admission::add_registry(node);
   const rollout::ControllerEnd rules(node, store);
   steering::ControllerEnd steering(node, store,
-                                   std::bind_front(&rollout::ControllerEnd::refuse_export, &rules));
+                                   std::bind_front(&rollout::ControllerEnd::refuse_export, &rules),
+                                   std::bind_front(&rollout::ControllerEnd::accepted, &rules));
   attacks::ControllerEnd attacks(node, store, [&] { return steering.scheduler(); });
   const StatusBoard status_board(node, store, attacks);
   serve_dashboard(node.api());

@@ -122,17 +122,26 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
 
 ControllerEnd::~ControllerEnd() = default;
 
-std::optional<http::Response> ControllerEnd::refuse_export(store::Term imported, store::Term doubted) const {
+std::optional<http::Response> ControllerEnd::refuse_export(store::Term imported, store::Term doubted,
+                                                           store::Term awaited) const {
   const api::Routes& routes = shell_->routes();
   if (auto refusal = routes.refuse_copy()) return refusal;
-  const stored::State& state = routes.leader()->state();
-  if (state.lost_in_term() <= imported.value &&
-      doubted.value <= std::max(imported.value, state.accepted_in_term()))
-    return std::nullopt;
-  return http::Response::error(
-      409,
-      "the store may have lost its plan, and gives no export until `seawall steering import`; "
-      "`seawall rules resume` accepts the plan as it is");
+  const store::Term settled = std::max(imported, accepted());
+  if (routes.leader()->state().lost_in_term() > imported.value || doubted > settled) {
+    return http::Response::error(
+        409,
+        "the store may have lost its plan, and gives no export until `seawall steering import`; "
+        "`seawall rules resume` accepts the plan as it is");
+  }
+  if (awaited <= settled) return std::nullopt;
+  return http::Response::error(503,
+                               "a site that is down may know of steering commands that the store lacks; "
+                               "start it, or run `seawall rules resume`");
+}
+
+store::Term ControllerEnd::accepted() const {
+  const Leader* leader = shell_->routes().leader();
+  return {leader == nullptr ? 0 : leader->state().accepted_in_term()};
 }
 
 }  // namespace seawall::rollout

@@ -15,8 +15,12 @@ class ControllerEnd {
   ~ControllerEnd();
 
   /// The answer to a call for the plan's backup, unless the store is known to have lost nothing since the
-  /// plan was `imported`. Steering may have `doubted` it for reasons of its own.
-  [[nodiscard]] std::optional<http::Response> refuse_export(store::Term imported, store::Term doubted) const;
+  /// plan was `imported`. Steering may have `doubted` it for reasons of its own, or have `awaited` the sites'
+  /// word since some term.
+  [[nodiscard]] std::optional<http::Response> refuse_export(store::Term imported, store::Term doubted,
+                                                            store::Term awaited) const;
+  /// The last term in which an operator accepted all that the store has. Zero while that is unknown.
+  [[nodiscard]] store::Term accepted() const;
 
  private:
   class Shell;

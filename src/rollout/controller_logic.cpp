@@ -132,11 +132,27 @@ void ControllerLogic::lead(Recovered recovered) {
   publish_clients();
 }
 
+std::optional<rules::Standstill> ControllerLogic::present_standstill() const {
+  if ((leader_->is_checked() && !leader_->is_on_hold()) || claims_.standstill_s() == 0) return std::nullopt;
+  const std::time_t now = surroundings_.unix_time_ms() / 1000;
+  return rules::Standstill{now - claims_.standstill_s(), now};
+}
+
+std::vector<rules::Standstill> ControllerLogic::standstills() const {
+  stored::State state = leader_->state();
+  if (const auto present = present_standstill()) note_standstill(state, *present);
+  std::vector<rules::Standstill> all;
+  for (const stored::Standstill& each : state.standstills())
+    all.push_back({each.from_unix_s(), each.until_unix_s()});
+  return all;
+}
+
 void ControllerLogic::resume(bool accepts_loss, std::function<void()> done) {
   // A node that is yet to be heard may have a higher number. Without a skip, it would bring a hold after all.
   const store::Epoch epoch = surroundings_.store.epoch();
   const bool is_in_doubt = !leader_->is_checked() ||
                            (epoch.replaces_another() && leader_->state().skipped_to() < epoch.founded_ms);
+  if (const auto present = present_standstill()) leader_->note_standstill(*present);
   if (accepts_loss) leader_->accept_loss();
   if (leader_->is_on_hold() || !is_in_doubt) return leader_->resume(std::move(done));
   skip_past_ = leader_->head();

@@ -34,10 +34,8 @@ class ControllerLogic {
     return (leader_->is_on_hold() || !leader_->is_checked()) && now_ < leads_since_ + 5s &&
            !claims_.has_heard_a_site();
   }
-  /// For how long the loss of a store has kept the sites' rules from expiring. It needs a leader.
-  [[nodiscard]] std::uint32_t standstill_s() const {
-    return leader_->is_on_hold() || !leader_->is_checked() ? claims_.standstill_s() : 0;
-  }
+  /// When the loss of a store has kept the sites' rules from expiring. It needs a leader.
+  [[nodiscard]] std::vector<rules::Standstill> standstills() const;
 
  private:
   struct Sample {
@@ -45,6 +43,7 @@ class ControllerLogic {
     std::vector<rules::LiveClient> clients;
   };
 
+  [[nodiscard]] std::optional<rules::Standstill> present_standstill() const;
   void load();
   void take_up(store::Term term, std::vector<store::Entry> entries);
   void lead(Recovered recovered);

@@ -43,7 +43,7 @@ class GatewayEnd::Shell {
     });
     load_partners();
     load_request_rules();
-    logic_.remember(version_.newest());
+    logic_.remember(version_.newest(), version_.is_proven());
     mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
@@ -113,13 +113,15 @@ class GatewayEnd::Shell {
 
   void save_version() {
     const Stamp stamp = logic_.received();
-    version_.save(stamp, [this, stamp] { logic_.note_on_disk(stamp.version, Clock::now()); });
+    version_.save(stamp, logic_.is_proven(),
+                  [this, stamp] { logic_.note_on_disk(stamp.version, Clock::now()); });
   }
 
   void tick(Instant now) {
     logic_.set_disk_works(!version_.file().is_stuck());
     logic_.tick(now);
     save_request_rules();
+    if (logic_.is_proven() != version_.is_proven()) save_version();
     if (abusers_.abusers().empty() || !is_ready(mesh_.find_peer(logic_.leader()), mesh::Topic::abuse)) return;
     mesh_.send_message(logic_.leader(), mesh::Topic::abuse, as_bytes(encode(abusers_)));
     abusers_.Clear();

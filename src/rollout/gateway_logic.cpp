@@ -58,6 +58,7 @@ void GatewayLogic::handle_answer(NodeId controller, const wire::Answer& answer, 
   is_leader_in_doubt_ = !asked_at(answer, mesh_) && answer.released() == 0;
   if (const auto asked = asked_at(answer, mesh_)) {
     vouches_ = true;
+    subscriber_.compare_with(answer);
     vouched_for_ = std::max(vouched_for_, *asked);
   }
   if (Version{answer.released()} <= released_) return;
@@ -112,6 +113,7 @@ void GatewayLogic::ask(NodeId controller, Instant now) {
   ask.set_once_received(once_received_.version.value);
   ask.set_once_received_term(once_received_.term.value);
   if (disk_works_) ask.set_on_disk(on_disk_.value);
+  ask.set_is_unproven(!is_proven());
   ask.set_pages(subscriber_.pages_taken());
   ask.set_holds(archive_.newest().value);
   ask.set_released(released_.value);

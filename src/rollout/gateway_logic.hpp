@@ -24,7 +24,8 @@ class GatewayLogic {
   void restore(Partners partners) { partners_ = std::move(partners); }
   void restore(std::vector<rules::Record> request_rules);
   /// What an earlier run had received.
-  void remember(Stamp stamp) {
+  void remember(Stamp stamp, bool is_proven = true) {
+    subscriber_.set_proven(is_proven);
     once_received_ = stamp;
     on_disk_ = stamp.version;
   }
@@ -41,6 +42,7 @@ class GatewayLogic {
   /// Whether it lacks a released change of request rules.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
   [[nodiscard]] Stamp received() const { return {subscriber_.received(), subscriber_.term()}; }
+  [[nodiscard]] bool is_proven() const { return subscriber_.is_proven(); }
   [[nodiscard]] Version released() const { return released_; }
   /// An earlier run may have been counted towards an acknowledgement. This one vouches only once the
   /// controller quorum has told it of every release so far.

@@ -51,6 +51,7 @@ class Leader {
   void resume(std::function<void()> on_stored = [] {});
   /// Gives up what else the store has lost.
   void accept_loss() { writer_.accept_loss(); }
+  void note_standstill(rules::Standstill standstill) { writer_.note_standstill(standstill); }
   /// Call once enough nodes have been heard, and have nothing that the log lacks.
   void note_checked() { writer_.note_checked(); }
   /// Likewise once their word is enough for a backup.

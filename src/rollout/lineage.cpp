@@ -5,6 +5,7 @@ namespace {
 
 /// Every write of the state carries them. A node that is further behind is judged by its number alone.
 constexpr int kSpellsKept = 32;
+constexpr int kStandstillsKept = 8;
 
 bool was_just_founded(const store::Epoch& epoch) {
   return epoch.founded_ms != 0 && epoch.founded_ms == epoch.resumed_ms;
@@ -38,14 +39,24 @@ void note_checked(stored::State& state, store::Term first_term) {
   state.set_withheld_from(0);
 }
 
+void note_standstill(stored::State& state, rules::Standstill standstill) {
+  auto& all = *state.mutable_standstills();
+  for (; !all.empty() && all.rbegin()->until_unix_s() >= standstill.from; all.RemoveLast())
+    standstill.from = std::min(standstill.from, all.rbegin()->from_unix_s());
+  if (all.size() >= kStandstillsKept) all.DeleteSubrange(0, 1);
+  stored::Standstill& added = *all.Add();
+  added.set_from_unix_s(standstill.from);
+  added.set_until_unix_s(standstill.until);
+}
+
 void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
   sites_ = std::move(sites);
   gateways_ = std::move(gateways);
 }
 
 void Claims::hear(NodeId node, const wire::Ask& ask) {
-  const bool came_with_rules = claims_.contains(node) ? claims_[node].came_with_rules
-                                                      : ask.received() != 0 || ask.once_received() != 0;
+  const bool has_rules = !ask.is_unproven() && (ask.received() != 0 || ask.once_received() != 0);
+  const bool came_with_rules = claims_.contains(node) ? claims_[node].came_with_rules : has_rules;
   claims_[node] = {{{ask.received()}, {ask.received_term()}},
                    {{ask.once_received()}, {ask.once_received_term()}},
                    ask.in_service(),

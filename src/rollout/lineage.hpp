@@ -10,6 +10,7 @@
 #include "rollout/protocol.hpp"
 #include "rollout/stored.pb.h"
 #include "rollout/wire.pb.h"
+#include "rules/backup.hpp"
 
 namespace seawall::rollout {
 
@@ -21,6 +22,9 @@ void note_term(stored::State& state, store::Term term);
 /// Whether the log has been compared with the nodes' since the store last started from a disk.
 bool is_checked(const stored::State& state, store::Term first_term);
 void note_checked(stored::State& state, store::Term first_term);
+
+/// Records one, joined with those that it overlaps.
+void note_standstill(stored::State& state, rules::Standstill standstill);
 
 /// What each site and gateway has told the leader of one term that it has.
 class Claims {
@@ -57,7 +61,7 @@ class Claims {
     Stamp once_received;
     bool in_service = false;
     std::optional<std::uint32_t> unvouched_s;
-    bool came_with_rules = false;  ///< Those that we have since sent it prove nothing.
+    bool came_with_rules = false;  ///< Those from an unproven store, such as ours, prove nothing.
   };
 
   [[nodiscard]] Claim claim_of(NodeId node) const;

@@ -229,6 +229,12 @@ void LogWriter::note_proven() {
   next_.set_proven_in_term(first_term_.value);
 }
 
+void LogWriter::note_standstill(rules::Standstill standstill) {
+  rollout::note_standstill(next_, standstill);
+  has_unsent_standstill_ = true;
+  write_next();
+}
+
 void LogWriter::write_next() {
   while (has_erased_leftovers_ && flights_.size() < kMaxFlights) {
     store::Write write;
@@ -240,7 +246,7 @@ void LogWriter::write_next() {
         next_.checked_in_term() != stored_.checked_in_term() || next_.snapshot() != stored_.snapshot() ||
         next_.lost_in_term() != stored_.lost_in_term() ||
         next_.proven_in_term() != stored_.proven_in_term() ||
-        next_.accepted_in_term() != stored_.accepted_in_term() ||
+        next_.accepted_in_term() != stored_.accepted_in_term() || has_unsent_standstill_ ||
         next_.clock_s() >= stored_.clock_s() + (clock_times_rules_ ? 1 : kIdleStep);
     if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
     send(std::move(write));
@@ -288,6 +294,7 @@ void LogWriter::send(store::Write write) {
     write.range_erases.push_back(versions(kLog, 0, stored_.snapshot() + 1));
   }
   put_next_state(next_, write);
+  has_unsent_standstill_ = false;
   flights_.push_back({next_});
   store_.write(term_, std::move(write), lifetime_.guard([this, sequence = next_.sequence()](bool committed) {
     if (committed) land(sequence);

@@ -16,6 +16,7 @@
 #include <map>
 
 #include "rollout/history.hpp"
+#include "rules/backup.hpp"
 #include "rules/book.hpp"
 #include "store/store.hpp"
 
@@ -71,6 +72,7 @@ class LogWriter {
   /// Records that the log has been checked against the other nodes.
   void note_checked();
   void note_proven();
+  void note_standstill(rules::Standstill standstill);
 
   [[nodiscard]] bool has_written() const { return has_erased_leftovers_; }
   [[nodiscard]] bool has_stored_resumption() const {
@@ -109,6 +111,7 @@ class LogWriter {
   std::deque<Flight> flights_;
   bool has_erased_leftovers_ = false;
   bool clock_times_rules_ = false;
+  bool has_unsent_standstill_ = false;
   DeltaPtr snapshot_;
   size_t next_snapshot_page_ = 0;
   std::uint64_t last_snapshot_write_ = 0;

@@ -25,6 +25,7 @@ void QuorumWitness::tick(store::Term term, const Claims& claims, Instant now) {
       answer.set_released(state->released());
       answer.set_released_term(term_of(*state, {state->released()}).value);
       answer.set_newest(state->head());
+      answer.set_is_unproven(state->proven_in_term() != store_.first_term().value);
       if (!vouches) answer.Clear();
       answer.set_leader_term(term.value);
       send_lease_datagram(mesh_, to, answer);

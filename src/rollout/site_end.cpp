@@ -28,7 +28,7 @@ class SiteEnd::Shell {
         logic_(node.mesh(), std::move(hooks), node.config().rules.capacity),
         version_(node),
         timer_(node.loop(), [this](Instant now) { work(now); }) {
-    logic_.remember(version_.newest());
+    logic_.remember(version_.newest(), version_.is_proven());
     node.mesh().on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
       logic_.handle_answer(from, payload, Clock::now());
     });
@@ -69,10 +69,10 @@ class SiteEnd::Shell {
   }
 
   void save_version(Instant now) {
-    if (node_.profile().is_standby || now < next_save_ || logic_.received() <= version_.newest().version)
-      return;
+    const bool is_due = now >= next_save_ && logic_.received() > version_.newest().version;
+    if (node_.profile().is_standby || (!is_due && logic_.is_proven() == version_.is_proven())) return;
     next_save_ = now + kRestAfterSaving;
-    version_.save({logic_.received(), logic_.received_term()});
+    version_.save({logic_.received(), logic_.received_term()}, logic_.is_proven());
   }
 
   [[nodiscard]] http::Json describe() const {

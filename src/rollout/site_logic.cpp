@@ -35,6 +35,7 @@ void SiteLogic::handle_answer(const mesh::Peer& from, ByteView payload, Instant 
   } else if (from.role == Role::controller && vouches) {
     leader_ = from.id;
     vouched_at_ = now;
+    subscriber_.compare_with(*answer);
     lease_.quorum_vouches(*asked, released, newest);
   }
   publish_lease();
@@ -110,6 +111,7 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_once_received(once_received_.version.value);
   ask.set_once_received_term(once_received_.term.value);
   ask.set_fresh_start(subscriber_.fresh_start());
+  ask.set_is_unproven(!is_proven());
   ask.set_pages(subscriber_.pages_taken());
   ask.set_request_rules_digest(released_request_rules_.value);
   ask.set_request_rules_version(released_request_rules_.version.value);

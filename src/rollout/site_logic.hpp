@@ -18,7 +18,10 @@ class SiteLogic {
   void handle_answer(const mesh::Peer& from, ByteView payload, Instant now);
   void handle_page(const mesh::Peer& from, ByteView payload);
   /// What an earlier run had received.
-  void remember(Stamp stamp) { once_received_ = stamp; }
+  void remember(Stamp stamp, bool is_proven) {
+    once_received_ = stamp;
+    subscriber_.set_proven(is_proven);
+  }
   void handle_session(const mesh::Peer& peer, Instant now);
   /// Call at next_due(), which each of the other calls may move.
   void work(Instant now);
@@ -30,6 +33,7 @@ class SiteLogic {
   [[nodiscard]] Version enforced() const { return lease_.enforced(); }
   [[nodiscard]] store::Term received_term() const { return subscriber_.term(); }
   [[nodiscard]] Version received() const { return subscriber_.received(); }
+  [[nodiscard]] bool is_proven() const { return subscriber_.is_proven(); }
   [[nodiscard]] std::optional<Instant> lease_until() const { return lease_.until(); }
   [[nodiscard]] Instant overridden_until() const { return overridden_until_; }
   /// The gateway that it also follows.

@@ -26,6 +26,14 @@ class Subscriber {
   /// Notes a leader's term. False if a later one has been heard.
   [[nodiscard]] bool heeds(store::Term leader);
 
+  /// Takes an answer in which the controllers vouch.
+  void compare_with(const wire::Answer& answer) {
+    is_proven_ |= !answer.is_unproven() && received_.value >= answer.released();
+  }
+  void set_proven(bool is_proven) { is_proven_ = is_proven; }
+  /// See Ask::is_unproven.
+  [[nodiscard]] bool is_proven() const { return is_proven_; }
+
   [[nodiscard]] Version received() const { return received_; }
   /// That wrote it.
   [[nodiscard]] store::Term term() const { return term_; }
@@ -36,6 +44,7 @@ class Subscriber {
   store::Term term_;
   store::Term leader_;
   bool awaits_snapshot_ = false;
+  bool is_proven_ = false;
   std::uint64_t fresh_starts_ = 0;
   std::uint64_t pages_taken_ = 0;
   std::map<NodeId, Delta> incomplete_;

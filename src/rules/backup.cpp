@@ -33,14 +33,17 @@ bool names_account(const Record& record) {
 }
 
 /// Zero if the backup does not say.
-std::time_t age_of(std::string_view header, std::time_t unix_time) {
+std::time_t age_of(std::string_view header, std::time_t unix_time, std::span<const Standstill> standstills) {
   const size_t line = header.find(kMadeAt);
   if (line == std::string_view::npos) return 0;
   header.remove_prefix(line + kMadeAt.size());
   std::time_t made = 0;
   if (!absl::SimpleAtoi(view(header.substr(0, header.find('\n'))), &made) || made < 0)
     throw InputError("the time when the backup was made is no number");
-  return std::max<std::time_t>(unix_time - made, 0);
+  std::time_t age = unix_time - made;
+  for (const auto& [from, until] : standstills)
+    age -= std::max<std::time_t>(std::min(until, unix_time) - std::max(from, made), 0);
+  return std::max<std::time_t>(age, 0);
 }
 
 }  // namespace
@@ -73,7 +76,7 @@ std::string write_backup(const Book& book, LogTime now, std::time_t unix_time, s
   return text += fmt::format("{}\n", kLastLine);
 }
 
-Edit read_backup(std::string_view file, std::time_t unix_time) {
+Edit read_backup(std::string_view file, std::time_t unix_time, std::span<const Standstill> standstills) {
   file = trim(plain_text(file));
   if (!is_word(trim(file.substr(0, file.find('\n'))), kFirstLine))
     throw InputError("a backup starts with '{}'", kFirstLine);
@@ -82,7 +85,7 @@ Edit read_backup(std::string_view file, std::time_t unix_time) {
   size_t start = file.find("\n[");
   if (!parse_changes(file.substr(0, start)).empty())
     throw InputError("the backup has rules above its first [LIST]");
-  const std::time_t age = age_of(file.substr(0, start), unix_time);
+  const std::time_t age = age_of(file.substr(0, start), unix_time, standstills);
   Edit edit{.kind = Edit::Kind::replace_all};
   while (start != std::string_view::npos) {
     const size_t end = file.find("\n[", start + 1);

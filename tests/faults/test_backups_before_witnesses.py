@@ -19,8 +19,9 @@ def add_and_back_up(mesh):
     time.sleep(3)  # for the site to note the version
 
 
-def mesh_with_a_snapshot():
+def mesh_with_a_snapshot(settle=0):
     mesh = Mesh().up()
+    time.sleep(settle)  # for the site to report its first orders
     mesh.must("rules add drop 11.0.0.1")
     mesh.kill("c-1")
     sh("cp -a state-c-1 snapshot")
@@ -79,3 +80,42 @@ def test_a_rule_that_a_cut_off_site_missed_survives_an_old_disk(order):
     sh("rm -r state-c-1; mv snapshot state-c-1")
     mesh.start("c-1")
     recover(mesh, "a1", order, lambda: heal("s1"))
+
+
+def test_backups_wait_for_a_site_that_was_not_heard_since_a_restart():
+    mesh = Mesh().up()
+    mesh.must("rules add drop 11.0.0.1")
+    mesh.must("rules backup rules.txt")
+    saved = Path("rules.txt").read_text()
+    mesh.kill("c-1")
+    cut("s1")
+    mesh.start("c-1")
+    require(until(lambda: mesh.ctl(f"rules add drop {RULE}").code == 0, 60), "no rule is acknowledged")
+    assert "site that is down" in mesh.ctl("rules backup rules.txt").text
+    assert Path("rules.txt").read_text() == saved
+    heal("s1")
+    for words in ("rules backup rules.txt", "steering export plan.json"):
+        assert until(lambda: mesh.ctl(words).code == 0, 30)
+    assert RULE in Path("rules.txt").read_text()
+
+
+@pytest.mark.parametrize("site", ["down", "blank"])
+def test_the_saved_plan_survives_an_old_disk_that_no_site_has_vouched_for(site):
+    mesh = mesh_with_a_snapshot(settle=3)
+    mesh.must("steering mode frozen")
+    mesh.must("steering export plan.json")
+    mesh.kill("c-1")
+    mesh.kill("s1", wipe=site == "blank")
+    sh("rm -r state-c-1; mv snapshot state-c-1")
+    mesh.start("c-1")
+    if site == "blank":
+        mesh.start("s1")
+        require(until(Path("state-s1/steering-orders").exists, 40), "the site got no orders")
+        mesh.await_ready()
+        mesh.restart("c-1")
+    require(until(lambda: mesh.ctl("steering").code == 0, 40), "no controller steers")
+    refusal = mesh.ctl("steering export plan.json").text
+    assert "frozen" in Path("plan.json").read_text()
+    assert "rules resume" in refusal
+    mesh.must("rules resume")
+    mesh.must("steering export new.json")

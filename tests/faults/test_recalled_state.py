@@ -7,7 +7,6 @@ from test_old_disks import two_sites
 from test_replaced_stores import take_a_snapshot_of_the_controller
 
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import require, sh, until
 
 
@@ -51,8 +50,7 @@ def test_an_old_store_spares_the_saved_plan_if_a_site_knows_of_a_later_mode(s2):
     assert "frozen" in Path("plan.json").read_text()
 
 
-@pytest.mark.parametrize("controller", ["stays", pytest.param("restarts", marks=pytest.mark.open_bug(
-    "only the leader's memory tells that a site had its rules from this very store"))])
+@pytest.mark.parametrize("controller", ["stays", "restarts", "goes_back_again"])
 def test_a_blank_site_never_vouches_for_the_old_store_that_filled_it(controller):
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
     mesh.must("rules add drop 11.0.0.1")
@@ -63,12 +61,27 @@ def test_a_blank_site_never_vouches_for_the_old_store_that_filled_it(controller)
     mesh.must("rules backup rules.txt")
     mesh.kill("a1")
     mesh.kill("c-1", "s1", wipe=True)
-    sh("mv old state-c-1")
+    sh("cp -a old older; mv old state-c-1")
     mesh.start("c-1", "b1", "s1")
     require(until(lambda: mesh.local("s1", "/v1/lease").get("enforced"), 40), "the site got no rules")
     if controller == "restarts":
         mesh.restart("c-1")
+    if controller == "goes_back_again":
+        require(until(Path("state-s1/rules-version").exists, 10), "the site noted no version")
+        mesh.kill("c-1", "s1", "b1")
+        sh("rm -r state-c-1; mv older state-c-1")
+        mesh.start("c-1", "b1", "s1")
+        require(until(lambda: mesh.ctl("rules list").code == 0, 40), "no controller leads")
     until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 10)
     saved = Path("rules.txt").read_text()
-    with excused_if(controller == "restarts" and "11.0.0.1" in saved):
-        assert "11.0.0.2" in saved
+    assert "11.0.0.1" in saved and "11.0.0.2" in saved
+
+
+def test_nodes_that_a_good_store_filled_vouch_for_it_after_a_power_cut():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
+    mesh.must("rules add drop 11.0.0.1")
+    time.sleep(3)  # for the site to note the version
+    mesh.kill(*mesh.nodes())
+    mesh.start("c-1", "b1", "s1")
+    for words in ("rules backup rules.txt", "steering export plan.json"):
+        assert until(lambda: mesh.ctl(words).code == 0, 40)

@@ -6,7 +6,7 @@
 
 **Fix.** Each site tells how long ago the controllers last vouched for its rules. A store on hold vouches for nothing, so a restore leaves the shortest such time out of the backup's age.
 
-**What is left.** An outage still counts if it ended before the store was lost, or if every site has restarted since.
+**What is left.** An outage still counts if the store came through it whole, or if every site restarted before the hold ended.
 
 **A race** showed in CI: a restore that came before any site had been heard still dropped the rule. It now waits for one, for the leader's first 5 s.
 

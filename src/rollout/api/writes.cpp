@@ -19,6 +19,7 @@ using rules::Edit;
 constexpr std::string_view kListsPath = "/v1/rules/lists/";
 constexpr std::string_view kDefaultList = "manual";
 constexpr size_t kMaxShownChanges = 100'000;
+constexpr const char* kNoSiteHeard = "the store has yet to hear from a site";
 constexpr const char* kForeignAccounts =
     "the backup was made with other profiles, so its `account` rules match nobody unless you kept "
     "account.key; add them again with the digests that `seawall rules account` now gives";
@@ -168,15 +169,14 @@ void clear(const Call& call) {
 }
 
 void restore(const Routes& routes, const Call& call) {
-  if (routes.logic().awaits_a_site())
-    return call.respond(http::Response::error(503, "the store has yet to hear from a site"));
+  if (routes.logic().awaits_a_site()) return call.respond(Response::error(503, kNoSiteHeard));
   const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
   submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body,
                           authority = routes.node().authority(), warning = reply.warning,
-                          stopped_at = std::time(nullptr) - routes.logic().standstill_s()] {
+                          now = std::time(nullptr), standstills = routes.logic().standstills()] {
     const std::string file = rules::expand_backup(body);
-    Edit edit = rules::read_backup(file, stopped_at);
+    Edit edit = rules::read_backup(file, now, standstills);
     edit.force = options.force;
     edit.dry_run = options.dry_run;
     if (edit.lists.empty() && !edit.force && file.find(rules::kNoRulesLine) == std::string::npos)
@@ -189,6 +189,7 @@ void restore(const Routes& routes, const Call& call) {
 
 /// The call that completes a restore says nothing of the plan, which has its own backup.
 void resume(const Routes& routes, const Call& call) {
+  if (routes.logic().awaits_a_site()) return call.respond(Response::error(503, kNoSiteHeard));
   Leader& leader = call.leader;
   const auto is_restore_in_hold = [&](const stored::Receipt& receipt) {
     return receipt.version() > leader.state().skipped_to() && receipt.summary() == kRestore;

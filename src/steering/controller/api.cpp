@@ -256,7 +256,8 @@ class Api {
                                Leader* leader = api.leader_or_refuse(respond);
                                if (leader == nullptr) return;
                                auto refusal =
-                                   refuse ? refuse(leader->imported(), leader->doubted()) : std::nullopt;
+                                   refuse ? refuse(leader->imported(), leader->doubted(), leader->awaited())
+                                          : std::nullopt;
                                respond(refusal ? std::move(*refusal) : Response::json(read(*leader)));
                              });
   }

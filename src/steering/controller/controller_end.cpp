@@ -23,13 +23,15 @@ std::shared_ptr<const Atlas> load_atlas(const config::SteeringSettings& settings
 
 }  // namespace
 
-ControllerEnd::ControllerEnd(node::Node& node, store::Store& store, RefuseExport refuse_export)
+ControllerEnd::ControllerEnd(node::Node& node, store::Store& store, RefuseExport refuse_export,
+                             FindAcceptance accepted)
     : services_{node,
                 store,
                 ThreadPool(node.loop(), 2),
                 ThreadPool(node.loop(), 1),
                 std::make_shared<Atlas>(),
-                std::move(refuse_export)},
+                std::move(refuse_export),
+                std::move(accepted)},
       ticker_(node.loop(), 1s, [this](Instant now) { tick(now); }) {
   try {
     services_.atlas = load_atlas(node.config().steering, node.directories().config);

@@ -7,7 +7,7 @@ namespace seawall::steering {
 
 class ControllerEnd {
  public:
-  ControllerEnd(node::Node& node, store::Store& store, RefuseExport refuse_export);
+  ControllerEnd(node::Node& node, store::Store& store, RefuseExport refuse_export, FindAcceptance accepted);
 
   /// Null unless this controller leads.
   [[nodiscard]] const Scheduler* scheduler() const { return leader_ ? &leader_->scheduler() : nullptr; }

@@ -143,6 +143,7 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
     : services_(services),
       term_(term),
       founded_ms_(services.store.epoch().founded_ms),
+      witnesses_(stored, services.store.epoch(), term),
       layout_(std::make_shared<Layout>(services.node.config())),
       addresses_(addresses_of(services.node.config().sites)),
       planning_(std::in_place) {
@@ -158,7 +159,6 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
     generation_ = stored.at("generation");
     imported_ = {stored.value("imported_in_term", std::uint64_t{})};
     doubted_ = {stored.value("doubted_in_term", std::uint64_t{})};
-    vouched_founding_ms_ = stored.value("founded_ms", founded_ms_);
   }
   list_machines(now);
   commit();
@@ -183,11 +183,6 @@ void Leader::stamp_plan() {
 /// The mode is the whole mesh's, so it takes the word of most sites. That of one holds exports back.
 void Leader::recall_mode(SiteIndex site, const wire::Orders& orders) {
   const std::string& name = layout_->sites[site].name;
-  if (vouched_founding_ms_ != founded_ms_ && are_for(orders, name) && orders.generation() != 0 &&
-      orders.first_founded_ms() != founded_ms_) {
-    witnesses_.insert(name);
-    if (2 * witnesses_.size() > sites_.size()) vouched_founding_ms_ = founded_ms_;
-  }
   const Stamp stamp = stamp_of(stamps_of(orders), kPlan);
   if (!are_for(orders, name) || stamp <= stamp_of(scheduler_->stamps(site), kPlan) ||
       orders.mode() > static_cast<std::uint32_t>(Mode::frozen))
@@ -229,12 +224,15 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   if (has_closed_sites_drain(report.orders(), scheduler_->state()))
     overrides.drained = scheduler_->state().drained[*site];
   recall_mode(*site, report.orders());
+  const bool has_vouched =
+      witnesses_.hear(configured->site, report.orders(), *layout_, std::max(imported_, services_.accepted()));
   if (scheduler_->recall(*site, overrides, now)) {
     spdlog::warn("steering: the store had lost commands for {}; keeping its drain and pins",
                  configured->site);
     needs_generation_ = true;
     return commit();
   }
+  if (has_vouched) commit();
 
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
@@ -368,7 +366,7 @@ void Leader::write() {
   });
   services_.writer.run(
       [state = scheduler_->state(), layout = layout_, addresses = addresses_, generation = generation_,
-       imported = imported_, doubted = doubted_, founded_ms = vouched_founding_ms_, now = written_at_,
+       imported = imported_, doubted = doubted_, witnesses = witnesses_, now = written_at_,
        wall = unix_seconds()] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["stored_at"] = wall;
@@ -377,7 +375,7 @@ void Leader::write() {
         saved["generation"] = generation;
         saved["imported_in_term"] = imported.value;
         saved["doubted_in_term"] = doubted.value;
-        saved["founded_ms"] = founded_ms;
+        witnesses.save(saved);
         return dump_within(std::move(saved), store::kMaxWriteBytes);
       },
       lifetime_.guard([this, finish = std::move(finish)](Outcome<std::string> text) mutable {

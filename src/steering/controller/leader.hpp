@@ -5,6 +5,7 @@
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
 #include "steering/controller/site_machines.hpp"
+#include "steering/controller/witnesses.hpp"
 #include "steering/renames.hpp"
 #include "steering/wire.hpp"
 #include "store/store.hpp"
@@ -14,7 +15,10 @@ namespace seawall::steering {
 constexpr std::string_view kStateKey = "steering/state";
 
 /// The answer to a call for an export, if the store may have lost the plan since it was last imported.
-using RefuseExport = std::function<std::optional<http::Response>(store::Term imported, store::Term doubted)>;
+using RefuseExport = std::function<std::optional<http::Response>(store::Term imported, store::Term doubted,
+                                                                 store::Term awaited)>;
+/// The last term in which an operator accepted all that the store has.
+using FindAcceptance = std::function<store::Term()>;
 
 /// What outlives a term. Storing has a thread of its own, so that it never waits for a search.
 struct Services {
@@ -24,6 +28,7 @@ struct Services {
   ThreadPool writer;
   std::shared_ptr<const Atlas> atlas;
   RefuseExport refuse_export;
+  FindAcceptance accepted;
 };
 
 class Leader {
@@ -44,9 +49,12 @@ class Leader {
   void import(State plan, Instant now);
   /// The term in which that last happened.
   [[nodiscard]] store::Term imported() const { return imported_; }
-  /// The last term in which the store was found to lack a mode or an import. A forced store is in doubt
-  /// until most sites have reported.
-  [[nodiscard]] store::Term doubted() const { return vouched_founding_ms_ == founded_ms_ ? doubted_ : term_; }
+  /// The last term in which the store was found to lack a mode or an import, or the sites to remember
+  /// too little to tell.
+  [[nodiscard]] store::Term doubted() const {
+    return witnesses_.has_heard_all(*layout_) ? std::max(doubted_, awaited()) : doubted_;
+  }
+  [[nodiscard]] store::Term awaited() const { return witnesses_.awaited(); }
   /// By SiteIndex.
   [[nodiscard]] const std::vector<SiteMachines>& sites() const { return sites_; }
   [[nodiscard]] const MachineNames& drained_machines() const { return scheduler_->state().drained_machines; }
@@ -69,8 +77,7 @@ class Leader {
   Services& services_;
   store::Term term_;
   std::uint64_t founded_ms_;
-  std::uint64_t vouched_founding_ms_ = founded_ms_;
-  std::set<std::string> witnesses_;  // Sites that remember orders from before the forcing.
+  Witnesses witnesses_;
   store::Term imported_;
   store::Term doubted_;
   std::map<std::string, std::pair<Stamp, std::optional<Mode>>>

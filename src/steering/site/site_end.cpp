@@ -59,7 +59,7 @@ wire::Orders as_given(wire::Orders held) {
   held.clear_kept();
   held.clear_neighbours();
   held.clear_heard_term();
-  held.clear_first_founded_ms();
+  held.clear_first_term();
   held.clear_heard_founded_ms();
   return held;
 }
@@ -181,7 +181,7 @@ bool SiteEnd::take_orders(wire::Orders orders) {
   const bool changed = !same_orders(orders, orders_);
   const bool is_news = is_newer(orders, orders_);
   orders.clear_filters();
-  orders.set_first_founded_ms(orders_.generation() == 0 ? orders.founded_ms() : orders_.first_founded_ms());
+  orders.set_first_term(orders_.generation() == 0 ? orders.term() : orders_.first_term());
   for (const config::Neighbour& neighbour : self().neighbours) {
     const std::string name =
         orders.actions().contains(neighbour.name) ? neighbour.name : name_in(orders_, neighbour);
