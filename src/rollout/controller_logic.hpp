@@ -29,10 +29,10 @@ class ControllerLogic {
   [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }
   /// Why there is none.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
-  /// Whether a site may be about to tell of a standstill.
-  [[nodiscard]] bool awaits_a_site() const {
+  /// Whether a node may be about to tell of a standstill.
+  [[nodiscard]] bool awaits_a_node() const {
     return (leader_->is_on_hold() || !leader_->is_checked()) && now_ < leads_since_ + 5s &&
-           !claims_.has_heard_a_site();
+           !claims_.know_of_any_standstill();
   }
   /// When the loss of a store has kept the sites' rules from expiring. It needs a leader.
   [[nodiscard]] std::vector<rules::Standstill> standstills() const;

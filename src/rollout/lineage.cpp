@@ -134,14 +134,18 @@ Version Claims::highest_at(NodeId node) const {
   return std::max(claim.received.version, claim.once_received.version);
 }
 
-bool Claims::has_heard_a_site() const {
-  return std::ranges::any_of(sites_, [&](NodeId site) { return claims_.contains(site); });
+bool Claims::know_of_any_standstill() const {
+  const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
+  const auto tells = [](const auto& entry) { return entry.second.unvouched_s.has_value(); };
+  return std::ranges::any_of(sites_, is_heard) &&
+         (std::ranges::any_of(claims_, tells) ||
+          (std::ranges::all_of(sites_, is_heard) && std::ranges::all_of(gateways_, is_heard)));
 }
 
 std::uint32_t Claims::standstill_s() const {
   std::optional<std::uint32_t> shortest;
-  for (const NodeId site : sites_) {
-    if (const auto told = claim_of(site).unvouched_s) shortest = std::min(shortest.value_or(*told), *told);
+  for (const auto& [node, claim] : claims_) {
+    if (const auto told = claim.unvouched_s) shortest = std::min(shortest.value_or(*told), *told);
   }
   return shortest.value_or(0);
 }

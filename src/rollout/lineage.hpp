@@ -51,9 +51,10 @@ class Claims {
   /// The highest number at a gateway, or at most sites.
   [[nodiscard]] Version seen() const;
   [[nodiscard]] Version highest_at(NodeId node) const;
-  /// For how long no store has vouched to any site that was heard. Zero if none can tell.
+  /// For how long no store has vouched to any node that was heard. Zero if none can tell.
   [[nodiscard]] std::uint32_t standstill_s() const;
-  [[nodiscard]] bool has_heard_a_site() const;
+  /// Whether a site has been heard, and a node that can tell that, if there is one.
+  [[nodiscard]] bool know_of_any_standstill() const;
 
  private:
   struct Claim {

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import require, until
 
 
@@ -23,6 +24,24 @@ def test_any_restore_keeps_a_block_whose_time_stood_still(before):
     mesh.must("rules restore rules.txt")
     rules = mesh.must("rules list")
     assert "11.0.0.1" in rules and "11.0.0.2" in rules
+
+
+@pytest.mark.parametrize("nodes", [["s1"], pytest.param(["s1", "a1"], marks=pytest.mark.open_bug(
+    "no disk tells when the store was lost"))], ids=["every_site_restarted", "every_node_restarted"])
+def test_a_restore_leaves_out_an_outage_in_which_other_nodes_restart(nodes):
+    mesh = Mesh().up()
+    mesh.must("rules add drop 11.0.0.1 for 1h")
+    mesh.must("rules add drop 11.0.0.2 for 12s")
+    mesh.must("rules backup rules.txt")
+    mesh.kill("c-1", wipe=True)
+    mesh.kill(*nodes)
+    time.sleep(14)
+    mesh.start("c-1", *nodes)
+    mesh.found_again()
+    mesh.must("rules restore rules.txt")
+    rules = mesh.must("rules list")
+    with excused_if("a1" in nodes and "11.0.0.1" in rules):
+        assert "11.0.0.2" in rules
 
 
 def test_a_later_leader_leaves_out_the_outage_and_nothing_else():

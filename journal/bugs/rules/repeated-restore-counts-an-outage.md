@@ -6,6 +6,6 @@
 
 **Fix.** The store records the outage's start and end when the hold ends, and keeps the last eight. A restore leaves out the parts that came after its backup was made, so a later backup gains nothing.
 
-**Cost.** Like a restore, `rules resume` waits for a site during a leader's first 5 s.
+**Cost.** Like a restore, `rules resume` waits for the nodes' word during a leader's first 5 s.
 
 **Test.** `tests/faults/test_restored_lifetimes.py`.

@@ -4,9 +4,9 @@
 
 **Cause.** A restore [takes the backup's age off each rule](restore-revives-expired-rules.md), and the lost store cannot say how much of that was an outage. A feed that was renewed after the backup would be lifted in the same way, until its next sync.
 
-**Fix.** Each site tells how long ago the controllers last vouched for its rules. A store on hold vouches for nothing, so a restore leaves the shortest such time out of the backup's age.
+**Fix.** Each site and gateway tells how long ago the controllers last vouched for its rules. A store on hold vouches for nothing, so a restore leaves the shortest such time out of the backup's age.
 
-**What is left.** An outage still counts if the store came through it whole, or if every site restarted before the hold ended.
+**What is left.** An outage still counts if the store came through it whole, or if every site and gateway restarted before the hold ended (`every_node_restarted`). They would have to write the time to their disks.
 
 **A race** showed in CI: a restore that came before any site had been heard still dropped the rule. It now waits for one, for the leader's first 5 s.
 

@@ -19,7 +19,7 @@ using rules::Edit;
 constexpr std::string_view kListsPath = "/v1/rules/lists/";
 constexpr std::string_view kDefaultList = "manual";
 constexpr size_t kMaxShownChanges = 100'000;
-constexpr const char* kNoSiteHeard = "the store has yet to hear from a site";
+constexpr const char* kTooFewHeard = "the store has yet to hear from the sites and gateways";
 constexpr const char* kForeignAccounts =
     "the backup was made with other profiles, so its `account` rules match nobody unless you kept "
     "account.key; add them again with the digests that `seawall rules account` now gives";
@@ -169,7 +169,7 @@ void clear(const Call& call) {
 }
 
 void restore(const Routes& routes, const Call& call) {
-  if (routes.logic().awaits_a_site()) return call.respond(Response::error(503, kNoSiteHeard));
+  if (routes.logic().awaits_a_node()) return call.respond(Response::error(503, kTooFewHeard));
   const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
   submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body,
@@ -189,7 +189,7 @@ void restore(const Routes& routes, const Call& call) {
 
 /// The call that completes a restore says nothing of the plan, which has its own backup.
 void resume(const Routes& routes, const Call& call) {
-  if (routes.logic().awaits_a_site()) return call.respond(Response::error(503, kNoSiteHeard));
+  if (routes.logic().awaits_a_node()) return call.respond(Response::error(503, kTooFewHeard));
   Leader& leader = call.leader;
   const auto is_restore_in_hold = [&](const stored::Receipt& receipt) {
     return receipt.version() > leader.state().skipped_to() && receipt.summary() == kRestore;
