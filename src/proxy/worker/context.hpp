@@ -74,8 +74,9 @@ struct Context {
   AccessLog access_log;
   Counters counters;
   wire::Conditions conditions;
-  std::set<Endpoint> servers_in_use;  ///< As in Pool::in_use().
-  bool is_refusing = false;           ///< The process is about to end, so no request may begin to run.
+  std::map<std::string, std::set<Endpoint>> servers_in_use;  ///< Pool::in_use(), by each name of a service.
+
+  bool is_refusing = false;  ///< The process is about to end, so no request may begin to run.
   Duration idle_timeout{};
   Duration application_timeout{};
   Usage usage;

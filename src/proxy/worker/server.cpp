@@ -221,7 +221,8 @@ void Server::apply_conditions() {
           sick.barred() ? Pool::Health::barred : Pool::Health::sick;
     }
     service->pool.set_health(std::move(health));
-    context_.servers_in_use.merge(service->pool.in_use());
+    const std::set<Endpoint>& in_use = context_.servers_in_use[name] = service->pool.in_use();
+    for (const std::string& former : service->former_names) context_.servers_in_use.emplace(former, in_use);
     std::vector<std::string> ticket_keys;
     for (const auto& key : context_.conditions.ticket_keys().keys()) {
       if (key.service() == name) ticket_keys.push_back(key.secret());
