@@ -325,7 +325,10 @@ Task<Next> Exchange::forward() {
     lease.reset();
     co_return co_await take_back(is_too_large);
   }
-  if (trouble && ticket_ && !ticket_->is_known_read()) {
+  // Over HTTP/2 its stream is reset instead, after which the server says no more of it.
+  const bool runs_on = trouble && status_ == 0 && trouble->refusal == Refusal::application_timeout &&
+                       !lease->stream().translates_to_http2();
+  if (trouble && ticket_ && (runs_on || !ticket_->is_known_read())) {
     status_ != 0 ? ticket_->report_received() : abandon(std::move(*lease), is_delivered);
   }
   lease.reset();
@@ -361,8 +364,9 @@ void Exchange::abandon(Pool::Lease lease, bool is_delivered) {
     Pool::Lease lease;
   };
   // Its server may still be working on it. One that gets no more requests must not keep them from the others.
-  auto review = [place = ticket_->take_place(), &context = context_, server = lease.application()]() mutable {
-    if (!context.servers_in_use.contains(server)) place.reset();
+  auto review = [place = ticket_->take_place(), &context = context_, name = service_->name,
+                 server = lease.application()]() mutable {
+    if (!context.servers_in_use[name].contains(server)) place.reset();
   };
   context_.abandoned.watch(
       stream,
