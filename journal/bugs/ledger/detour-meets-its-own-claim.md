@@ -4,8 +4,10 @@
 
 **Cause,** inferred from the code. A gateway releases its claim as the request leaves on a detour. If that gateway or the voters then pause, the host finds the claim and cannot reach its owner.
 
-**Fix.** The home knows that the claim was its own, and answers 503 `ledger_unavailable` instead. Waiting for the release was not tried, since it would add a round trip to such detours.
+**A wrong fix.** The home first answered 503 `ledger_unavailable` instead. A model tester saw, by reading, that this refusal does not stop the requests behind it. If a real duplicate had won the key, they could overtake it.
 
-**Cost.** A duplicate that wins the key in that moment makes the other request get 503, and not 409. Both say to retry.
+**Fix.** The request comes home, waits for its release, and claims the key again there. Only a real duplicate then gives `key_running`. Waiting for the release before every such detour was not tried, since it would add a round trip. A request with a long body cannot come home, and can still get the 409.
 
-**Test.** That one, which shows the race only rarely.
+**Cost.** One more claim for such a request. It was not measured.
+
+**Test.** None fails reliably without the fix. That test, four times as long, did not show the race in about 10,000 requests. Four tries to stage the duplicate with real shards and `max_in_flight = 1` failed: the charge never left home.

@@ -402,8 +402,11 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
     note_result(detour.outcome(), trouble);
   }
   if (!trouble) co_return reply_.next();
-  if (route.frees_key && trouble->refusal == Refusal::key_running)
-    trouble->refusal = Refusal::ledger_unavailable;
+  // The host may have met this request's own claim. Here that can be told from a duplicate's.
+  if (route.frees_key && trouble->refusal == Refusal::key_running && may_repeat) {
+    stays_home_ = true;
+    co_return co_await ask_again(false);
+  }
   // Most likely that host was dead already. If it was not, the key lets only one of the two run.
   if (trouble->refusal == Refusal::outcome_unknown && !host_was_heard && may_repeat &&
       !std::exchange(is_in_doubt_, true)) {
