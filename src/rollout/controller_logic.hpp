@@ -25,6 +25,9 @@ class ControllerLogic {
   /// Calls back once that is stored, unless the leader goes first, as it does for a skip.
   void resume(bool accepts_loss, std::function<void()> done);
 
+  /// Call after a write that may have brought back old bans.
+  void look_for_banned_partners() { next_unblocking_ = {}; }
+
   /// Null unless this controller leads and is ready.
   [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }
   /// Why there is none.

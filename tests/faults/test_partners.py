@@ -49,3 +49,16 @@ def test_a_banned_merchant_is_served_once_it_is_a_partner():
     require(until(lambda: mesh.ask().status == 200, 30, 1), "others are refused too")
     is_served = until(lambda: mesh.client(PARTNER).ask_once(timeout=2).status == 200, 8, 1)
     assert is_served
+
+
+def test_a_restore_leaves_no_partner_banned():
+    mesh = Mesh(cap=20).up()
+    mesh.must(f"rules add --list abusers drop {PARTNER} for 300s")
+    mesh.must("rules backup rules.txt")
+    mesh.extra = PARTNERS
+    mesh.init()
+    mesh.reload()
+    require(until(lambda: PARTNER not in mesh.must("rules list"), 30), "the ban stayed")
+    mesh.must("rules restore rules.txt --force")
+    assert until(lambda: PARTNER not in mesh.must("rules list"), 10)
+    assert until(lambda: mesh.client(PARTNER).ask_once(timeout=2).status == 200, 30, 1)

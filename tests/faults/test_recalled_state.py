@@ -3,7 +3,7 @@ import time
 from pathlib import Path
 
 import pytest
-from test_old_disks import two_sites
+from test_old_disks import cut_power, two_sites
 from test_replaced_stores import take_a_snapshot_of_the_controller
 
 from rig.mesh import Mesh
@@ -85,3 +85,37 @@ def test_nodes_that_a_good_store_filled_vouch_for_it_after_a_power_cut():
     mesh.start("c-1", "b1", "s1")
     for words in ("rules backup rules.txt", "steering export plan.json"):
         assert until(lambda: mesh.ctl(words).code == 0, 40)
+
+
+def test_a_recovered_mesh_still_exports_after_its_controller_restarts():
+    mesh = two_sites(controllers=3).up()
+    mesh.must("rules backup rules.txt")
+    mesh.must("steering export plan.json")
+    mesh.kill("c-2", "c-3", wipe=True)
+    mesh.kill("s2", wipe=True)
+    mesh.stop("c-1")
+    mesh.start("c-1", words="--force-store")
+    mesh.start("c-2", "c-3", "s2")
+    mesh.await_ready()
+    for words in ("rules restore rules.txt", "steering import plan.json", "rules resume", "steering export plan.json"):
+        mesh.must(words)
+    mesh.restart(mesh.leader())
+    mesh.await_ready()
+    until(lambda: mesh.ctl("steering export plan.json").code == 0, 15, 1)
+    assert mesh.ctl("steering export plan.json") == (0, "")
+
+
+def test_a_forced_store_takes_back_the_mode_from_sites_that_return_in_turn():
+    mesh = two_sites().up()
+    take_a_snapshot_of_the_controller(mesh)
+    mesh.must("steering mode frozen")
+    time.sleep(2)
+    cut_power(mesh, "c-1", "s2")
+    sh("rm -rf state-c-1; mv snapshot state-c-1")
+    mesh.start("c-1", words="--force-store")
+    require(until(lambda: mesh.ctl("steering").code == 0, 40), "no controller leads")
+    time.sleep(5)
+    mesh.restart("c-1")
+    mesh.start("s2")
+    mesh.await_ready()
+    assert until(lambda: mode_of(mesh) == "frozen", 10)

@@ -85,6 +85,15 @@ void submit(Leader& leader, Submission submission, const Reply& reply) {
                 [&leader, reply](const Verdict& verdict) { answer(leader, verdict, reply); });
 }
 
+/// For a write that brings back old rules.
+void submit_old(const Routes& routes, Submission submission, const Reply& reply) {
+  Leader& leader = *routes.leader();
+  leader.submit(std::move(submission), [&routes, &leader, reply](const Verdict& verdict) {
+    routes.logic().look_for_banned_partners();
+    answer(leader, verdict, reply);
+  });
+}
+
 /// A protocol buffer's text must be UTF-8, and a query's need not be.
 std::string valid_utf8(const std::string& text) {
   return Json::parse(http::to_text(text));
@@ -184,7 +193,7 @@ void restore(const Routes& routes, const Call& call) {
     if (rules::has_foreign_accounts(file, authority)) *warning = kForeignAccounts;
     return edit;
   };
-  submit(call.leader, std::move(submission), reply);
+  submit_old(routes, std::move(submission), reply);
 }
 
 /// The call that completes a restore says nothing of the plan, which has its own backup.
@@ -233,7 +242,7 @@ void undo(const Routes& routes, const Call& call) {
         if (!inverse) return reply.respond(Response::error(503, "the controllers have no quorum"));
         submission.bytes = inverse->bytes();
         submission.make_edit = make_undo(edit, version, receipt, std::move(*inverse));
-        submit(*routes.leader(), std::move(submission), reply);
+        submit_old(routes, std::move(submission), reply);
       });
 }
 

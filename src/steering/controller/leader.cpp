@@ -137,6 +137,24 @@ bool calls_for_reshaping(Layout old, const std::vector<SiteMachines>& old_sites,
   return old != layout;
 }
 
+nlohmann::json save_modes(const LostModes& modes) {
+  auto saved = nlohmann::json::object();
+  for (const auto& [site, lost] : modes) {
+    saved[site] = {{"term", lost.first.term}, {"count", lost.first.count}};
+    if (lost.second) saved[site]["mode"] = static_cast<int>(*lost.second);
+  }
+  return saved;
+}
+
+LostModes load_modes(const nlohmann::json& saved) {
+  LostModes modes;
+  for (const auto& [site, lost] : saved.items()) {
+    modes[site].first = {lost.at("term"), lost.at("count")};
+    if (lost.contains("mode")) modes[site].second = static_cast<Mode>(lost.at("mode").get<int>());
+  }
+  return modes;
+}
+
 }  // namespace
 
 Leader::Leader(Services& services, store::Term term, const nlohmann::json& stored)
@@ -158,6 +176,7 @@ Leader::Leader(Services& services, store::Term term, const nlohmann::json& store
   if (!stored.is_null()) {
     generation_ = stored.at("generation");
     imported_ = {stored.value("imported_in_term", std::uint64_t{})};
+    lost_modes_ = load_modes(stored.value("lost_modes", nlohmann::json::object()));
     doubted_ = {stored.value("doubted_in_term", std::uint64_t{})};
   }
   list_machines(now);
@@ -366,7 +385,8 @@ void Leader::write() {
   });
   services_.writer.run(
       [state = scheduler_->state(), layout = layout_, addresses = addresses_, generation = generation_,
-       imported = imported_, doubted = doubted_, witnesses = witnesses_, now = written_at_,
+       imported = imported_, doubted = doubted_, witnesses = witnesses_,
+       untaken_modes = 2 * lost_modes_.size() <= sites_.size() ? lost_modes_ : LostModes(), now = written_at_,
        wall = unix_seconds()] {
         nlohmann::json saved = save_state(state, *layout, now);
         saved["stored_at"] = wall;
@@ -375,6 +395,7 @@ void Leader::write() {
         saved["generation"] = generation;
         saved["imported_in_term"] = imported.value;
         saved["doubted_in_term"] = doubted.value;
+        saved["lost_modes"] = save_modes(untaken_modes);
         witnesses.save(saved);
         return dump_within(std::move(saved), store::kMaxWriteBytes);
       },

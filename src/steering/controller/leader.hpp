@@ -31,6 +31,8 @@ struct Services {
   FindAcceptance accepted;
 };
 
+using LostModes = std::map<std::string, std::pair<Stamp, std::optional<Mode>>>;
+
 class Leader {
  public:
   /// `stored` is null if nothing has been stored yet. Throws if it cannot be read.
@@ -80,8 +82,7 @@ class Leader {
   Witnesses witnesses_;
   store::Term imported_;
   store::Term doubted_;
-  std::map<std::string, std::pair<Stamp, std::optional<Mode>>>
-      lost_modes_;                        // By the site that remembered it.
+  LostModes lost_modes_;                  // By the site that remembered it.
   std::shared_ptr<const Layout> layout_;  // With every machine in service, unlike the scheduler's.
   Addresses addresses_;                   // Of that layout.
   std::vector<SiteMachines> sites_;
