@@ -26,7 +26,8 @@ struct RuleMeters {
   std::array<std::atomic<bool>, kSets> is_used;
   std::array<std::atomic<bool>, kSets> has_untold;
   /// Twice as many as rules, so that a new rule need not take those of one that a shard still has.
-  std::array<Counts, 2 * rules::kMaxRequestRules> counts;
+  /// Twice that again for a gateway that has the sites' rules beside its own.
+  std::array<Counts, 4 * rules::kMaxRequestRules> counts;
 };
 
 }  // namespace seawall::gateway

@@ -48,9 +48,10 @@ class GatewayEnd {
   [[nodiscard]] const Partners& partners() const;
   /// Those in force. They are kept on disk too.
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const;
-  /// Whether the mesh has newer ones, so that this gateway must judge no request.
+  /// Whether the mesh has newer ones and no site has sent them, so that no request can be judged.
   [[nodiscard]] bool is_behind() const;
   /// As in GatewayLogic.
+  [[nodiscard]] const std::optional<std::vector<rules::Record>>& interim_rules() const;
   [[nodiscard]] bool is_irreplaceable() const;
   /// For what other gateways send under Topic::abuse: their clients' use of those rules' limits.
   void on_spending(std::function<void(ByteView message)> handler);

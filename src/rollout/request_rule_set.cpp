@@ -14,6 +14,15 @@ std::string to_text(const std::vector<rules::Record>& request_rules) {
   return text;
 }
 
+std::vector<rules::Record> from_text(std::string_view text) {
+  if (text.size() > rules::kMaxRequestRules * 8192) throw InputError("it is too long");
+  auto records = rules::parse_changes(text);
+  const auto is_request_rule = [](const rules::Record& record) { return record.request && !record.remove; };
+  if (records.size() > rules::kMaxRequestRules || !std::ranges::all_of(records, is_request_rule))
+    throw InputError("it is not a set of request rules");
+  return records;
+}
+
 std::uint64_t digest_of(const std::vector<rules::Record>& request_rules) {
   return stable_hash(to_text(request_rules));
 }

@@ -9,6 +9,8 @@ namespace seawall::rollout {
 
 /// One on each line.
 std::string to_text(const std::vector<rules::Record>& request_rules);
+/// Throws InputError unless to_text() could have written it.
+std::vector<rules::Record> from_text(std::string_view text);
 std::uint64_t digest_of(const std::vector<rules::Record>& request_rules);
 
 class RequestRuleSet {

@@ -12,6 +12,6 @@
 | Compare version numbers | Rejected. A packet rule's expiry would stop a cut-off gateway, and controllers that died while a version spread could stop all of them |
 | Copy the rules from another gateway | Rejected. It does not help one that reaches only sites |
 
-**Cost.** Such a gateway serves only partners until a controller is heard. Sites of 0.4.0 send no digest.
+**Cost.** Such a gateway serves only partners until [a site sends it the rules](missed-request-rule-shuts-every-gateway.md). Sites of 0.4.0 send no digest.
 
 **Tests.** The three tests of gateways in `tests/faults/test_replaced_stores.py`.

@@ -28,6 +28,7 @@ class RequestRules {
   RuleMeters& meters_;
   LimitSharing sharing_;
   std::vector<rules::Record> records_;
+  std::optional<std::vector<rules::Record>> interim_;
   wire::RequestRules rules_;
   Ticker ticker_;
 };

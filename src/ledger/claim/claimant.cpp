@@ -232,12 +232,26 @@ void Claimant::weigh(Case claim, Finding finding) {
   if (move.kind == Move::Kind::look_further)
     return look_for_follower(std::move(claim), finding.rivals, stored_status(finding));
   if (!may_be_stale) return conclude(claim, verdict, std::move(finding));
-  inquiries_.ask(*rival, Clock::now(), [this, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
-    using enum Inquiries::Outcome;
-    if (outcome == settled && !std::exchange(claim.asked_again, true)) return try_claim(std::move(claim));
-    // Even one that differs must wait, since it may follow a redirect that is still being sent.
-    conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable, {});
-  });
+  ask_owner(std::move(claim), *rival);
+}
+
+// Of many copies that race, one after another may turn out to have yielded.
+void Claimant::ask_owner(Case claim, const Attempt& rival) {
+  static constexpr Duration kLongestRace = 3s;
+  inquiries_.ask(
+      rival, Clock::now(), [this, rival, claim = std::move(claim)](Inquiries::Outcome outcome) mutable {
+        using enum Inquiries::Outcome;
+        const auto is_rival = [&](const Attempt& known) { return known.is_same(rival); };
+        if (outcome == settled && std::ranges::none_of(claim.settled_rivals, is_rival)) {
+          if (!claim.settled_rivals.empty() && Clock::now() - claim.start > kLongestRace)
+            return conclude(claim, Verdict::running, {});
+          claim.settled_rivals.push_back(rival);
+          return try_claim(std::move(claim));
+        }
+        // Even one that differs must wait, since it may follow a redirect that is still being sent.
+        conclude(claim, outcome == open || outcome == out_of_reach ? Verdict::running : Verdict::unavailable,
+                 {});
+      });
 }
 
 // One voter's word is enough only for an answer that nobody can have set aside since. A mismatch advises a
@@ -296,7 +310,7 @@ void Claimant::follow_redirect(Case claim, const Attempts& rivals) {
   claim.attempt.key = keyring_.key_after_redirect(claim.attempt.key);
   claim.note = keyring_.seal_note(
       claim.attempt.key, {.service = note.service, .key = note.key, .account = note.account}, note.unix_s);
-  claim.asked_again = false;
+  claim.settled_rivals.clear();
   claim.answers = Owner::Answers::of_any_voter;
   claim.redirects.push_back(successor_of(rivals));
   try_claim(std::move(claim));

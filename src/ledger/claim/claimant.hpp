@@ -83,7 +83,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
     std::function<void(Decision)> on_decision;
     const KeyEditions::Edition* edition = nullptr;
     bool is_repeatable = false;
-    bool asked_again = false;
+    std::vector<Attempt> settled_rivals;  ///< By their owners' word.
     std::vector<Attempt> redirects;
     Owner::Answers answers = Owner::Answers::of_any_voter;
     std::vector<std::string> earlier_bindings;
@@ -100,6 +100,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void try_claim(Case claim);
   void note_rivals(Case& claim, const Attempts& attempts) const;
   void weigh(Case claim, Finding finding);
+  void ask_owner(Case claim, const Attempt& rival);
   [[nodiscard]] bool needs_majority(Verdict verdict, const Finding& finding) const;
   Move walk_on(Walk& walk, Verdict verdict, const Finding& finding, bool is_running) const;
   [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
