@@ -47,7 +47,7 @@ class GatewayEnd::Shell {
     mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
 
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
-    node.add_need("the newest request rules, so it serves nobody", [this] { return !is_behind(); });
+    node.add_need("the newest request rules from a controller", [this] { return !logic_.is_behind(); });
     node.add_need("a disk that takes its copy of the rules", [this] {
       return !version_.file().has_failed() && !request_rules_file_.has_failed() &&
              !partners_file_.has_failed();
@@ -79,7 +79,10 @@ class GatewayEnd::Shell {
   std::vector<Prefix> take_unblocked() { return logic_.own_bans().take_lifted(); }
   [[nodiscard]] const Partners& partners() const { return logic_.partners(); }
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return logic_.request_rules(); }
-  [[nodiscard]] bool is_behind() const { return logic_.is_behind(); }
+  [[nodiscard]] bool is_behind() const { return logic_.is_behind() && !interim_rules(); }
+  [[nodiscard]] const std::optional<MissedRules::Records>& interim_rules() const {
+    return logic_.interim_rules();
+  }
   [[nodiscard]] bool is_irreplaceable() const { return logic_.is_irreplaceable(Clock::now()); }
 
   std::function<void(ByteView)> on_spending = [](ByteView) {};
@@ -95,10 +98,7 @@ class GatewayEnd::Shell {
 
   void load_request_rules() try {
     if (!exists(request_rules_file_.path())) return;
-    auto records = rules::parse_changes(read_file(request_rules_file_.path()));
-    const auto is_request_rule = [](const rules::Record& record) { return record.request && !record.remove; };
-    if (records.size() > rules::kMaxRequestRules || !std::ranges::all_of(records, is_request_rule))
-      throw InputError("no gateway wrote it");
+    auto records = from_text(read_file(request_rules_file_.path()));
     saved_request_rules_ = records;
     logic_.restore(std::move(records));
   } catch (const InputError& error) {
@@ -171,6 +171,10 @@ const std::vector<rules::Record>& GatewayEnd::request_rules() const {
 
 std::vector<Prefix> GatewayEnd::take_unblocked() {
   return shell_->take_unblocked();
+}
+
+const std::optional<std::vector<rules::Record>>& GatewayEnd::interim_rules() const {
+  return shell_->interim_rules();
 }
 
 bool GatewayEnd::is_behind() const {

@@ -30,12 +30,18 @@ void GatewayLogic::note_on_disk(Version version, Instant now) {
 // heard.
 bool GatewayLogic::lacks_request_rules(Instant now) const {
   if (vouches_ && now < vouched_for_ + kLease && in_force_ >= released_) return false;
-  int balance = 0;
+  const size_t heard =
+      std::ranges::count_if(reports_, [now](const auto& entry) { return now < entry.second.heard + kLease; });
+  return 2 * sites_ahead(now).size() > heard;
+}
+
+std::map<NodeId, Version> GatewayLogic::sites_ahead(Instant now) const {
+  std::map<NodeId, Version> sites;
   for (const auto& [site, report] : reports_) {
-    if (now < report.heard + kLease)
-      balance += report.version > in_force_ && report.digest != digest_ ? 1 : -1;
+    if (now < report.heard + kLease && report.version > in_force_ && report.digest != digest_)
+      sites[site] = report.version;
   }
-  return balance > 0;
+  return sites;
 }
 
 bool GatewayLogic::is_irreplaceable(Instant now) const {
@@ -68,6 +74,7 @@ void GatewayLogic::handle_answer(NodeId controller, const wire::Answer& answer, 
 }
 
 void GatewayLogic::handle_page(const mesh::Peer& from, ByteView payload, Instant now) {
+  if (from.role == Role::site) return missed_.handle_message(from.id, payload);
   auto page = decode<wire::Page>(payload);
   if (!page || from.role != Role::controller) return;
   DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
@@ -100,6 +107,7 @@ void GatewayLogic::tick(Instant now) {
     in_force_ = archive_.newest();
   }
   is_behind_ = lacks_request_rules(now);
+  interim_rules_ = is_behind_ ? missed_.tighten(request_rules_, sites_ahead(now)) : std::nullopt;
   if (now < next_ask_) return;
   next_ask_ = now + kAskPeriod;
   for (const mesh::Peer& controller : mesh_.peers(Role::controller)) ask(controller.id, now);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "rollout/feed.hpp"
+#include "rollout/missed_rules.hpp"
 #include "rollout/own_bans.hpp"
 #include "rollout/partners.hpp"
 #include "rollout/request_rule_set.hpp"
@@ -41,6 +42,8 @@ class GatewayLogic {
   [[nodiscard]] const std::vector<rules::Record>& request_rules() const { return request_rules_; }
   /// Whether it lacks a released change of request rules.
   [[nodiscard]] bool is_behind() const { return is_behind_; }
+  /// What to judge by while it is behind, once a site has sent its rules.
+  [[nodiscard]] const std::optional<MissedRules::Records>& interim_rules() const { return interim_rules_; }
   [[nodiscard]] Stamp received() const { return {subscriber_.received(), subscriber_.term()}; }
   [[nodiscard]] bool is_proven() const { return subscriber_.is_proven(); }
   [[nodiscard]] Version released() const { return released_; }
@@ -61,6 +64,7 @@ class GatewayLogic {
   };
 
   [[nodiscard]] bool lacks_request_rules(Instant now) const;
+  [[nodiscard]] std::map<NodeId, Version> sites_ahead(Instant now) const;
   void handle_ask(NodeId site, const wire::Ask& ask, Instant now);
   void handle_answer(NodeId controller, const wire::Answer& answer, Instant now);
   void ask(NodeId controller, Instant now);
@@ -79,6 +83,8 @@ class GatewayLogic {
   std::map<NodeId, Report> reports_;
   Instant vouched_for_;  // when the last question that the controllers answered was asked
   bool is_behind_ = false;
+  MissedRules missed_;
+  std::optional<MissedRules::Records> interim_rules_;
   Stamp once_received_;
   Version on_disk_;
   bool disk_works_ = false;

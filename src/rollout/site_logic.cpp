@@ -48,13 +48,13 @@ void SiteLogic::handle_page(const mesh::Peer& from, ByteView payload) {
   if (from.role == Role::controller && Version{page->version()} >= received()) stand_in_.reset();
   DeltaPtr delta = subscriber_.handle_page(from.id, std::move(*page));
   if (!delta) return;
-  if (request_rules_.apply(*delta))
-    newest_request_rules_ = {delta->version, digest_of(request_rules_.records())};
+  if (request_rules_.apply(*delta)) newest_request_rules_ = {delta->version, request_rules_.records()};
   installer_.add(std::move(delta));
 }
 
 void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
   offers_.erase(peer.id);
+  relay_.handle_session(peer.id);
   ask(peer, now);
 }
 
@@ -104,6 +104,8 @@ double SiteLogic::ask_everyone(Instant now) {
 }
 
 void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
+  if (const auto offer = offers_.find(peer.id); offer != offers_.end())
+    relay_.offer(mesh_, peer, offer->second, released_request_rules_);
   wire::Ask ask = make_ask(mesh_, now);
   ask.set_wants_log(peer.role == Role::controller || peer.id == stand_in_);
   ask.set_received(received().value);
@@ -113,7 +115,7 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_fresh_start(subscriber_.fresh_start());
   ask.set_is_unproven(!is_proven());
   ask.set_pages(subscriber_.pages_taken());
-  ask.set_request_rules_digest(released_request_rules_.value);
+  ask.set_request_rules_digest(released_request_rules_.digest);
   ask.set_request_rules_version(released_request_rules_.version.value);
   ask.set_holds(enforced().value);
   ask.set_in_service(lease_.until() > now);

@@ -6,7 +6,7 @@
 
 #include "rollout/installer.hpp"
 #include "rollout/lease.hpp"
-#include "rollout/request_rule_set.hpp"
+#include "rollout/missed_rules.hpp"
 #include "rollout/subscriber.hpp"
 
 namespace seawall::rollout {
@@ -40,11 +40,6 @@ class SiteLogic {
   [[nodiscard]] std::optional<NodeId> stand_in() const { return stand_in_; }
 
  private:
-  struct Digest {
-    Version version;
-    std::uint64_t value = 0;
-  };
-
   void ask(const mesh::Peer& peer, Instant now);
   /// Returns the highest loss on the way to any of them.
   double ask_everyone(Instant now);
@@ -64,8 +59,9 @@ class SiteLogic {
   std::optional<Instant> published_;
 
   RequestRuleSet request_rules_;
-  Digest newest_request_rules_;
-  Digest released_request_rules_;
+  RuleText newest_request_rules_;
+  RuleText released_request_rules_;
+  RuleRelay relay_;
 
   Instant next_ask_;
   NodeId leader_;

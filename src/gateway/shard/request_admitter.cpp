@@ -287,6 +287,9 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     admission_.withdraw(request_, screened_);
     if (decision.verdict == ledger::Verdict::run_elsewhere)
       return take_detour(admitter_.gateway_at(decision.origin), Refusal::key_outcome_lost, false);
+    // Sites give new connections to the gateways that have the ledger.
+    if (decision.verdict == ledger::Verdict::unavailable)
+      return refuse(Refusal::ledger_unavailable, !admitter_.ledger_.available());
     if (decision.verdict != ledger::Verdict::replay) return refuse(refusal_for(decision.verdict));
     close();
     decide({.kind = Verdict::Kind::replay, .stored_answer = std::move(decision.answer)});
