@@ -59,9 +59,7 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store)
       station_(node, {.on_message = std::bind_front(&ControllerEnd::receive, this),
                       .on_session = [this](NodeId peer) { heard_.erase(peer); }}),
       ticker_(node.loop(), kPeriod, [this](Instant now) { tick(now); }) {
-  const Reaches own = station_.keeper()->all();
-  note_ledgers(own);
-  kept_since_ms_[node.self().id] = own.kept_since_ms();
+  note_ledgers(station_.keeper()->all());
   store.on_leadership([this](std::optional<store::Term>) { is_loaded_ = false; });
   node.add_needs([this] {
     std::vector<std::string> needs;
@@ -163,10 +161,6 @@ PlacementInputs ControllerEnd::inputs() const {
       .replaced_ms = replacement_of(store_.epoch(), station_.roster()),
       .resumed_ms = store_.epoch().resumed_ms,
       .deleted_sites = node_.profile().deleted_sites};
-  for (const config::Controller& controller : node_.config().controllers) {
-    if (const auto kept = kept_since_ms_.find(controller.id); kept != kept_since_ms_.end())
-      inputs.controllers_kept_since_ms = std::max(inputs.controllers_kept_since_ms, kept->second);
-  }
   for (const config::Member* site : node_.config().members()) {
     if (site->role != config::Role::site) continue;
     const auto kept = kept_since_ms_.find(site->id);

@@ -64,10 +64,7 @@ def test_no_key_runs_again_after_an_edit_while_the_ledger_awaits_a_site(site):
     assert most_runs == 1
 
 
-UNSEEN = pytest.mark.open_bug("a controller on a copy of its blocks looks like one that rebooted, beside a site that never ran")
-
-
-@pytest.mark.parametrize("copy, deleted", [("files", "after_the_start"), ("files", "before_the_start"), pytest.param("blocks", "after_the_start", marks=UNSEEN)])
+@pytest.mark.parametrize("copy, deleted", [("files", "after_the_start"), ("files", "before_the_start"), ("blocks", "after_the_start")])
 def test_no_key_runs_again_when_a_site_that_is_newer_than_the_snapshot_is_deleted(copy, deleted):
     mesh = two_sites(origins={"a": ["a1"], "b": ["b1"]})
     links = mesh.sites.pop("s1")
@@ -99,12 +96,43 @@ def test_no_key_runs_again_when_a_site_that_is_newer_than_the_snapshot_is_delete
     mesh.reload(*survivors) if deleted == "after_the_start" else mesh.start(*survivors)
     await_answers(mesh)
     runs_again = until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 30 if copy == "blocks" else 8)
-    with excused_if(max(map(mesh.runs, keys)) == 2):
-        assert not runs_again
-    if not runs_again:
-        assert says(mesh, "s1 may know of later voters")
+    assert not runs_again
+    assert says(mesh, "s1 may know of later voters")
+    mesh.start("a1")
+    assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8} and mesh.ask(key="new").status == 200, 40)
+
+
+UNSEEN = pytest.mark.open_bug("beside a deleted site that never ran, a rebooted controller looks like one on a copy of its blocks")
+
+
+@pytest.mark.parametrize("remedy", ["gateway", "force", pytest.param("none", marks=UNSEEN)])
+def test_keys_are_taken_after_a_site_came_and_went_while_the_controller_was_off(remedy):
+    mesh = two_sites(origins={"a": ["a1"], "b": ["b1"]})
+    links = mesh.sites.pop("s1")
+    mesh.up()
+    await_keys(mesh, "first")
+    cut_power(mesh, "a1")
+    await_keys(mesh, "without-a1")
+    keys = pay_new(mesh, "pay")
+    cut_power(mesh, "c-1", "b1", "s2")
+    mesh.sites["s1"] = links
+    mesh.init()
+    del mesh.sites["s1"]
+    mesh.init()
+    for name in mesh.nodes():
+        mesh.install(name)
+    mesh.start("b1", "c-1", "s2")
+    await_answers(mesh)
+    awaits_site = says(mesh, "s1 may know of later voters")
+    if remedy == "gateway":
         mesh.start("a1")
-        assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8} and mesh.ask(key="new").status == 200, 40)
+    if remedy == "force":
+        mesh.must("ledger force-change")
+    is_served = until(lambda: mesh.ask(key="new", timeout=5).status == 200, 8 if remedy == "none" else 40)
+    with excused_if(remedy == "none" and awaits_site):
+        assert is_served
+    assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8}, 20)
+    assert {mesh.runs(key) for key in keys} == {1}
 
 
 @pytest.mark.parametrize("a1", ["down", "blank"])

@@ -48,7 +48,6 @@ class Placing {
                                                 .absences = absences.absences(),
                                                 .resumed_ms = resumed_ms,
                                                 .sites = sites,
-                                                .controllers_kept_since_ms = controllers_kept_since_ms,
                                                 .deleted_sites = deleted_sites});
     roster = placement.next.value_or(roster);
     return placement;
@@ -82,7 +81,6 @@ class Placing {
   AbsenceClock absences;
   std::uint64_t resumed_ms = 1;
   std::map<std::string, std::optional<std::uint64_t>> sites{{"s1", 1}, {"s2", 1}};
-  std::uint64_t controllers_kept_since_ms = 1;
   std::map<std::string, std::string> deleted_sites;
 
  private:
@@ -145,21 +143,17 @@ TEST(Placement, OnlyABlankGatewayCannotVouchForARebootedController) {
   }
 }
 
-TEST(Placement, ASiteThatCameAndWentUnseenIsAwaitedOnlyAfterARestore) {
+TEST(Placement, ASiteThatCameAndWentUnseenIsAwaitedAfterARestart) {
   for (const bool was_seen : {false, true}) {
-    for (const bool is_restored : {false, true}) {
-      Placing placing(2, 1);
-      placing.healths.erase({0});
-      EXPECT_EQ(placing.settle(), "");
-      placing.deleted_sites["0A"] = "s3";
-      if (was_seen) placing.settle();
-      for (const auto& [node, health] : placing.healths) placing.start(node.value);
-      ++placing.resumed_ms;
-      placing.controllers_kept_since_ms += is_restored ? 1 : 0;
-      EXPECT_EQ(placing.settle(), is_restored && !was_seen
-                                      ? "some keys may be known only to g0; and s3 may know of later voters"
-                                      : "");
-    }
+    Placing placing(2, 1);
+    placing.healths.erase({0});
+    EXPECT_EQ(placing.settle(), "");
+    placing.deleted_sites["0A"] = "s3";
+    if (was_seen) placing.settle();
+    for (const auto& [node, health] : placing.healths) placing.start(node.value);
+    ++placing.resumed_ms;
+    EXPECT_EQ(placing.settle(),
+              was_seen ? "" : "some keys may be known only to g0; and s3 may know of later voters");
   }
 }
 

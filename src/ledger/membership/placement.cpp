@@ -145,8 +145,7 @@ class Placer {
     for (const std::string& site : current_.checked_sites()) {
       if (!inputs_.sites.contains(site)) unsure_sites_.insert(site);
     }
-    // A site may have come and gone since a controller's files were copied.
-    if (inputs_.controllers_kept_since_ms <= current_.checked_controllers()) return;
+    // A site may have come and gone since a snapshot of a controller's disk, which looks like a reboot.
     for (const auto& [serial, site] : inputs_.deleted_sites) {
       if (!is_deletion_checked(serial)) unsure_sites_.insert(site);
     }
@@ -204,7 +203,6 @@ class Placer {
       next_.add_checked_sites(site);
       next_.set_checked_keepers(std::max(next_.checked_keepers(), kept_since_ms.value_or(0)));
     }
-    next_.set_checked_controllers(std::max(next_.checked_controllers(), inputs_.controllers_kept_since_ms));
     for (const auto& [serial, site] : inputs_.deleted_sites) {
       if (!is_deletion_checked(serial)) next_.add_checked_deletions(serial);
     }

@@ -52,7 +52,6 @@ struct PlacementInputs {
   std::uint64_t resumed_ms = 0;  ///< When the store last started from a disk, which may have been old.
   /// Every site by name, with the Reaches.kept_since_ms of those that have been heard.
   std::map<std::string, std::optional<std::uint64_t>> sites;
-  std::uint64_t controllers_kept_since_ms = 0;       ///< The latest of any controller.
   std::map<std::string, std::string> deleted_sites;  ///< As in the profile.
 };
 
