@@ -33,6 +33,7 @@ class Claim::Holder {
 
   [[nodiscard]] const Key& key() const { return ticket_.attempt.key; }
   void keep(const Attempt& record) { ticket_.records.push_back(record); }
+  void keep_use(std::uint64_t use) { ticket_.ended_uses.push_back(use); }
 
   void mark_sent() {
     sent = true;
@@ -84,6 +85,9 @@ const Key& Claim::key() const {
 }
 void Claim::keep(const Attempt& record) {
   holder_->keep(record);
+}
+void Claim::keep_use(std::uint64_t use) {
+  holder_->keep_use(use);
 }
 void Claim::mark_sent() {
   holder_->mark_sent();

@@ -28,6 +28,8 @@ class Claim {
   [[nodiscard]] const Key& key() const;
   /// Keeps a record for as long as the key, and frees it if the key is released.
   void keep(const Attempt& record);
+  /// Renews the mark of an ended use whenever the key's retention starts anew. See keys/use_marks.hpp.
+  void keep_use(std::uint64_t use);
   /// Call it just before the first byte goes to the application.
   void mark_sent();
   /// Takes mark_sent() back, when it is certain that the request was not carried out.

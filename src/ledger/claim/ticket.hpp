@@ -25,6 +25,7 @@ struct Ticket {
   /// To be stored again with its outcome: copies of the redirects that it followed, and its footprint.
   std::vector<Attempt> records;
   UseMark* use_mark = nullptr;
+  std::vector<std::uint64_t> ended_uses;  ///< Those that may have stored the redirect that it followed.
 
   [[nodiscard]] bool is_withdrawn() const { return holds && holds->is_withdrawn; }
 };

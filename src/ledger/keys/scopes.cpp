@@ -6,6 +6,7 @@
 #include "ledger/kept_request.hpp"
 #include "ledger/keys/footprint.hpp"
 #include "ledger/keys/key_account.hpp"
+#include "ledger/keys/use_marks.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -217,7 +218,25 @@ class Search : public std::enable_shared_from_this<Search> {
     };
   }
 
+  /// A client that starts again finds a redirect from before an edit only while the record has its use.
+  void keep_uses_of_redirects() {
+    Decision& own = *tries_.front().decision;
+    if (!own.claim || (own.follows_redirect && !extends_chain_)) return;
+    for (const Try& one : tries_ | std::views::drop(1)) {
+      if (!one.decision || !one.decision->claim || !one.decision->follows_redirect) continue;
+      // Another service may go on sending its own clients here, and its use would never end.
+      if (one.scope.is_anothers && one.decision->rivals.value_or(Rivals()).have_other_host) continue;
+      const std::vector<KeyUse> present = claimant_.editions().present_uses();
+      for (const KeyRecord::Entry& entry : claimant_.editions().record().entries()) {
+        const KeyUse& use = entry.use();
+        if (!is_among(use, present) && std::ranges::count(use.scopes(), to_string(one.scope.rule)) > 0)
+          own.claim->keep_use(digest_of(use));
+      }
+    }
+  }
+
   void conclude() {
+    keep_uses_of_redirects();
     Decision all = *std::exchange(tries_.front().decision, {});
     for (Try& earlier : tries_) {
       if (earlier.decision) all = combine(std::move(all), *std::exchange(earlier.decision, {}));

@@ -54,6 +54,12 @@ std::vector<KeyChange> changes_for(const Views& views, const Resolution& resolut
   return changes;
 }
 
+/// The present scope, if the request holds its key there. Otherwise empty.
+std::string_view known_scope(const NamedKey& named, const Views& views) {
+  if (views.empty() || views.front().named_key() != named.places.front().key) return {};
+  return named.present_scope;
+}
+
 }  // namespace
 
 void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer, ReadStatus read_status,
@@ -102,12 +108,13 @@ void add_key_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answ
       if (const std::string why = why_may_be_anothers(named, before); !why.empty())
         return respond(Response::error(409, why));
       if (const auto refusal = objection(before, resolution)) return respond(*refusal);
-      change_keys(gateway, changes_for(before, resolution), [=](const ChangeFailures& failures) {
+      const auto on_done = [=](const ChangeFailures& failures) {
         if (failures.empty())
           return look_up(named, [respond](const Views& after) { respond(describe(after)); });
         const auto [status, reason] = failures.begin()->second;
         respond(Response::error(status, reason));
-      });
+      };
+      change_keys(gateway, changes_for(before, resolution), on_done, known_scope(named, before));
     });
   };
   node.api().add("GET", "/v1/ledger/key", std::move(on_show));

@@ -146,7 +146,7 @@ NamedKey find_key(const config::MeshConfig& mesh, const KeyEditions& editions, c
   if (host && !clients_in(edition->use).gets(config::host_in(*host)))
     throw InputError("{:.260?} is not a host of {}", *host, service.name);
 
-  NamedKey named{.may_lack_places = editions.is_behind(*edition)};
+  NamedKey named{.present_scope = to_string(present), .may_lack_places = editions.is_behind(*edition)};
   if (account.text.starts_with("URI=spiffe://"))
     named.doubt =
         "no certificate with that ID and no subject holds this key. If the client's has a subject, "

@@ -22,6 +22,7 @@ struct NamedKey {
   };
 
   std::vector<Place> places;               ///< Wherever a retry would look, the present scope first.
+  std::string present_scope;               ///< As in KeyUse.
   std::vector<std::string> host_bindings;  ///< One for each Host that is known to lead to the service.
   std::string doubt;                       ///< Why it may be in use although no place has it, or empty.
   bool may_lack_places = false;            ///< As other gateways store each key in a further scope.

@@ -116,7 +116,7 @@ std::set<Key> steps_before(const Key& key, Key step, const Keyring& keyring) {
 }
 
 void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
-                 std::function<void(const ChangeFailures&)> on_done) {
+                 std::function<void(const ChangeFailures&)> on_done, std::string_view known_scope) {
   if (changes.empty()) return on_done({});
   struct Progress {
     size_t left;
@@ -138,7 +138,7 @@ void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
   for (const KeyChange& change : changes) {
     if (change.resolution.state != State::released) renewed.push_back(*leading_attempt(change.attempts));
   }
-  renewed.empty() ? begin(true) : mark_ended_uses(gateway.claimant(), renewed, begin);
+  renewed.empty() ? begin(true) : mark_ended_uses(gateway.claimant(), renewed, known_scope, begin);
 }
 
 }  // namespace seawall::ledger

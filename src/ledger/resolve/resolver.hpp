@@ -20,8 +20,9 @@ using ChangeFailures = std::map<Key, ChangeFailure>;
 /// The keys of the redirects that lead from `step` to `key`, if any do.
 std::set<Key> steps_before(const Key& key, Key step, const Keyring& keyring);
 
-/// Calls back once, with the keys that are not known to have ended as asked.
+/// Calls back once, with the keys that are not known to have ended as asked. `known_scope` is for
+/// mark_ended_uses().
 void change_keys(GatewayEnd& gateway, const std::vector<KeyChange>& changes,
-                 std::function<void(const ChangeFailures&)> on_done);
+                 std::function<void(const ChangeFailures&)> on_done, std::string_view known_scope = {});
 
 }  // namespace seawall::ledger
