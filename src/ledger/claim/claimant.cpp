@@ -424,6 +424,7 @@ void Claimant::settle(const Ticket& ticket, State state, std::string_view answer
 }
 
 void Claimant::mark_use(const Ticket& ticket) {
+  for (const std::uint64_t use : ticket.ended_uses) owner_.settle({mark_of(keyring_, use)}, State::done);
   UseMark* mark = ticket.use_mark;
   if (mark == nullptr || !mark->is_needed || Clock::now() < mark->renewed + 1s) return;
   mark->renewed = Clock::now();

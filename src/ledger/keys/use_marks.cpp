@@ -21,18 +21,21 @@ bool may_have_stored(const Attempt& attempt, Duration unused, const Attempts& ma
 }
 
 void mark_if_used(Claimant& claimant, const KeyRecord::Entry& entry, const std::vector<Attempt>& attempts,
-                  const std::function<void(bool)>& on_done) {
+                  std::string_view known_scope, const std::function<void(bool)>& on_done) {
+  const bool may_be_only_way =
+      known_scope.empty() || std::ranges::count(entry.use().scopes(), known_scope) > 0;
   Attempt mark = mark_of(claimant.keyring(), digest_of(entry.use()));
   mark.number = kOperatorsMark;
-  claimant.look_up(
-      mark.key, [&claimant, mark, attempts, unused = entry.unused_s() * 1s, on_done](const Finding& found) {
-        const bool is_used = std::ranges::any_of(
-            attempts, [&](const Attempt& one) { return may_have_stored(one, unused, found.rivals); });
-        if (!found.majority_heard || !is_used) return on_done(found.majority_heard);
-        claimant.settle({mark}, mark.state);
-        claimant.owner().read_back(
-            mark, [on_done](const Finding& read) { on_done(read.is_stored); }, Clock::now());
-      });
+  claimant.look_up(mark.key, [&claimant, mark, attempts, may_be_only_way, unused = entry.unused_s() * 1s,
+                              on_done](const Finding& found) {
+    const bool is_used = may_be_only_way || std::ranges::any_of(attempts, [&](const Attempt& one) {
+                           return may_have_stored(one, unused, found.rivals);
+                         });
+    if (!found.majority_heard || !is_used) return on_done(found.majority_heard);
+    claimant.settle({mark}, mark.state);
+    claimant.owner().read_back(
+        mark, [on_done](const Finding& read) { on_done(read.is_stored); }, Clock::now());
+  });
 }
 
 }  // namespace
@@ -42,7 +45,7 @@ Attempt mark_of(const Keyring& keyring, std::uint64_t use) {
       .key = keyring.key_of({.key = std::to_string(use)}), .number = kSuccessorStep, .state = State::done};
 }
 
-void mark_ended_uses(Claimant& claimant, const std::vector<Attempt>& attempts,
+void mark_ended_uses(Claimant& claimant, const std::vector<Attempt>& attempts, std::string_view known_scope,
                      const std::function<void(bool)>& on_done) {
   struct Progress {
     size_t left = 1;
@@ -57,7 +60,7 @@ void mark_ended_uses(Claimant& claimant, const std::vector<Attempt>& attempts,
   for (const KeyRecord::Entry& entry : claimant.editions().record().entries()) {
     if (entry.unused_s() == 0 && is_among(entry.use(), present)) continue;
     ++progress->left;
-    mark_if_used(claimant, entry, attempts, gather);
+    mark_if_used(claimant, entry, attempts, known_scope, gather);
   }
   gather(true);
 }

@@ -19,8 +19,9 @@ class Keyring;
 Attempt mark_of(const Keyring& keyring, std::uint64_t use);
 
 /// Marks each ended use that may have stored one of these attempts. Calls back once, with whether a quorum
-/// has all those marks.
-void mark_ended_uses(Claimant& claimant, const std::vector<Attempt>& attempts,
+/// has all those marks. An age may be too low, so a use is passed over only if it also lacks `known_scope`:
+/// a present scope that holds the same requests, or empty.
+void mark_ended_uses(Claimant& claimant, const std::vector<Attempt>& attempts, std::string_view known_scope,
                      const std::function<void(bool)>& on_done);
 
 /// Tells the controllers which ageing uses may have a mark.
