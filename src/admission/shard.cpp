@@ -337,7 +337,8 @@ Instant Shard::deadline_of_first(Weight weight, Instant now) const {
   return is_alone && is_excess(first.request, weight) ? first.deadline : deadline(first, now);
 }
 
-std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, double draw) const {
+std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, double draw,
+                                         const IsUsable& is_usable) const {
   // A source that keeps connecting is spread by the sites already, and need not be led to the last permits.
   const Allowance::Service& service = terms(request.service);
   if (!request.may_detour || request.stays_home || is_hopeless(request, weight) ||
@@ -346,7 +347,7 @@ std::optional<NodeId> Shard::find_detour(const Request& request, Weight weight, 
   if (request.spent > kLongWait - kDetourTime && service.healthy && !request.found_no_application)
     return std::nullopt;
   const auto room = [&](const Detour& detour) {
-    if (detour.gateway == request.refused_by) return 0.0;
+    if (detour.gateway == request.refused_by || (is_usable && !is_usable(detour.gateway))) return 0.0;
     return detour.is_draining && request.kind != Request::Kind::brief ? 0.0 : detour.room_for(weight);
   };
   const auto choose = [&](const std::vector<Detour>& hosts) -> std::optional<NodeId> {

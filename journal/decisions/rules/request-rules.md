@@ -29,7 +29,7 @@ Without request rules, a request pays one test of a flag. The cost with rules wa
 
 ## What is left
 
-- A gateway that is cut off from the controllers keeps its old rules. A site withdraws in that case. A gateway that did so would stop payments
+- A gateway that is cut off from the controllers keeps its old rules, [made stricter by those of the sites](../../bugs/rules/missed-request-rule-shuts-every-gateway.md). If it withdrew, it would stop payments
   whenever the controllers are down.
 - `Retry-After` is always 1, even for a limit over a day.
 - Requests over a limit do not count towards a ban, as dropped ones do. Their responses [are charged to their source](../proxy/costly-work-takes-turns-by-source.md).

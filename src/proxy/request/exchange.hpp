@@ -92,6 +92,7 @@ class Exchange final : Relay::Policy {
   Instant asked_;
   bool held_back_ = false;
   std::optional<std::uint64_t> refused_by_;  // the host of its last detour
+  std::optional<std::uint64_t> silent_host_;
   bool stays_home_ = false;
   SentFields sent_fields_;
   bool has_bad_key_ = false;

@@ -30,10 +30,11 @@ struct Query {
   bool is_inherited = false;          ///< An earlier process let it in, so it only takes up its place.
   bool is_asked_again = false;        ///< After an earlier verdict of this gateway's.
   bool found_no_application = false;  ///< So it can only go elsewhere.
-  std::optional<std::uint64_t> refused_by;  ///< The host of a detour that it has come back from.
-  bool stays_home = false;                  ///< That was its second.
-  Duration waited{};                        ///< For an earlier verdict of this gateway's.
-  Duration held{};                          ///< By a hand-over. Later it is a part of `waited`.
+  std::optional<std::uint64_t> refused_by;   ///< The host of a detour that it has come back from.
+  std::optional<std::uint64_t> silent_host;  ///< It was sent there, and nothing was heard.
+  bool stays_home = false;                   ///< That was its second.
+  Duration waited{};                         ///< For an earlier verdict of this gateway's.
+  Duration held{};                           ///< By a hand-over. Later it is a part of `waited`.
   Backlog backlog{};
   Instant behind_since;                            ///< When the shard saw the oldest work that it has.
   const detour::wire::Passage* passage = nullptr;  ///< Of a guest.
