@@ -67,6 +67,11 @@ class Shard {
   }
   /// The gateways that would take a guest, for the service that has fewest.
   [[nodiscard]] size_t hosts() const;
+  using IsUsable = std::function<bool(NodeId)>;
+  /// For a detour whose host turns out to be stuck.
+  std::optional<NodeId> find_other_host(const Request& request, Weight weight, const IsUsable& is_usable) {
+    return find_detour(request, weight, random_.uniform(), is_usable);
+  }
 
   /// Decides for one waiting request. False if none is ready.
   bool serve_one(Instant now);
@@ -110,7 +115,8 @@ class Shard {
   /// When a waiting request is sent elsewhere, or refused.
   [[nodiscard]] Instant deadline(const Queue::Waiter& waiter, Instant now) const;
   [[nodiscard]] Instant deadline_of_first(Weight weight, Instant now) const;
-  [[nodiscard]] std::optional<NodeId> find_detour(const Request& request, Weight weight, double draw) const;
+  [[nodiscard]] std::optional<NodeId> find_detour(const Request& request, Weight weight, double draw,
+                                                  const IsUsable& is_usable = {}) const;
 
   /// Whether it should be turned away, and not wait for that limit.
   [[nodiscard]] bool gives_up_at(const Limits::Row& limit, const Request& request, Weight weight) const;

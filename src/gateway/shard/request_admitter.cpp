@@ -207,6 +207,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
       return refuse(*refusal, screened_.is_from_bot &&
                                   admitter_.admission_.shard().count_blocked(request_, now, traits));
     }
+    if (query.silent_host) silent_host_ = mesh::Address::from_number(*query.silent_host).node;
     hops_ = query.passage != nullptr ? query.passage->hops() : 0;
     const Duration ledger_lag = query.keyed ? admitter_.ledger_.lag(now) : Duration();
     const Duration lag =
@@ -325,7 +326,13 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   }
 
   void take_detour(admission::Decision decision) {
-    take_detour(decision.gateway, Refusal::no_application, decision.move_client);
+    const auto is_usable = [this](config::NodeId id) {
+      return id != silent_host_ && admitter_.router_.reach(id).has_value();
+    };
+    std::optional<config::NodeId> host = decision.gateway;
+    if (!is_usable(*host))
+      host = admitter_.admission_.shard().find_other_host(request_, decision.weight, is_usable);
+    take_detour(host.value_or(decision.gateway), Refusal::no_application, decision.move_client);
   }
 
   /// Refuses it so if that gateway is out of reach.
@@ -382,6 +389,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   admission::Request request_;
   admission::Decision screened_;
   std::uint32_t hops_ = 0;
+  std::optional<config::NodeId> silent_host_;
   bool is_passthrough_ = false;
 
   std::string service_;

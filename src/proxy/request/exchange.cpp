@@ -223,6 +223,7 @@ Query Exchange::describe(Duration waited, bool found_no_application) {
           .may_last = request_.head().method == "GET",
           .found_no_application = found_no_application,
           .refused_by = refused_by_,
+          .silent_host = silent_host_,
           .stays_home = stays_home_,
           .waited = waited,
           .held = std::exchange(request_.held_for, {}),
@@ -410,6 +411,7 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   // Most likely that host was dead already. If it was not, the key lets only one of the two run.
   if (trouble->refusal == Refusal::outcome_unknown && !host_was_heard && may_repeat &&
       !std::exchange(is_in_doubt_, true)) {
+    silent_host_ = route.host;
     make_last();
     asked_ = Clock::now();
     co_return co_await ask_again(false);
