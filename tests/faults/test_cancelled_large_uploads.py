@@ -4,23 +4,44 @@ import socket
 import struct
 import time
 
+import pytest
+
+from rig.application import pay
 from rig.client import request_bytes
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
+
+BODY = b"amount=500\n" + b"x" * 20_000_000
 
 
-def test_a_cancelled_upload_leaves_its_key_unused():
-    mesh, body = Mesh().up(), b"x" * 20_000_000
+def retry_of_cancelled_upload(status):
+    """The first attempt's handler reads none of the rest, and answers with `status` after 5 s."""
+    mesh = Mesh().up()
 
-    def shed_load(request):
+    def handle(request):
+        if not request.key or mesh.runs("batch") > 1:
+            return pay(request)
         time.sleep(5)
-        request.answer(503)
+        request.answer(status)
         request.hang_up()
-    with mesh.handling_with(shed_load):
-        link = mesh.client().connect(1)
-        with contextlib.suppress(TimeoutError):
-            link.sendall(request_bytes(key="batch", body=body)[:10_000_000])
-        time.sleep(0.5)
-        link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-        link.close()
-        time.sleep(6)
-    assert mesh.ask(key="batch", body=body).label == "200"
+    mesh.handle_with(handle)
+    link = mesh.client().connect(1)
+    with contextlib.suppress(TimeoutError):
+        link.sendall(request_bytes(key="batch", body=BODY)[:10_000_000])
+    time.sleep(0.5)
+    link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    link.close()
+    time.sleep(8)
+    return mesh, mesh.ask(key="batch", body=BODY)
+
+
+@pytest.mark.open_bug("a cancellation is missed while the socket to the server is full")
+def test_a_blocked_upload_that_is_cancelled_leaves_its_key_unused():
+    _, retry = retry_of_cancelled_upload(503)
+    with excused_if(retry.label == "409 key_outcome_lost"):
+        assert retry.label == "200"
+
+
+def test_one_whose_handler_has_acted_on_its_start_does_not_run_again():
+    mesh, _ = retry_of_cancelled_upload(202)
+    assert mesh.runs("batch") == 1

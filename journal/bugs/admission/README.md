@@ -17,10 +17,12 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Health checks used up the cap, or came on top of it](checks-and-the-cap.md)
 - [Closed orphans held permits for a minute](closed-orphans-hold-permits.md)
 - [Event streams that their clients had closed kept their places for an hour](closed-streams-keep-places.md)
+- [`max_in_flight` is exceeded when confirmed requests time out](confirmed-request-gives-up-its-place.md)
 - [Other nodes' copies of the unread count lagged](copies-of-the-count-lag.md)
 - [A crash beside a server that is off shrank the cap](crash-beside-a-server-that-is-off.md)
 - [A crash of the heir, or restarts of its witnesses, ended an inheritance](crash-ends-an-inheritance.md)
 - [A gateway refused a whole service while its sibling could not hear](deaf-sibling-takes-a-limit-away.md)
+- [Detours failed at a stuck host while another was idle](detour-tries-only-a-stuck-host.md)
 - [A gateway asks for clients before its shards know that the application is healthy](door-opens-before-the-shards-know.md)
 - [Downloads of xz and bzip2 files held up every payment](downloads-hold-up-payments.md)
 - [Eviction reset a small merchant's uploads and answers](eviction-resets-honest-transfers.md)
@@ -75,6 +77,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [A service's limits passed too much, refused too early, and ranked nobody](service-limits-too-high-and-too-low.md)
 - [Services that share servers and are renamed together are confused](services-renamed-together-are-confused.md)
 - [A shared address was refused by a gateway with sockets to spare (lessened, still open)](shared-address-refused-near-the-limit.md)
+- [A removed server keeps every place while another service lists it](shared-server-keeps-every-place.md)
 - [An edit or a short pause let an origin exceed `max_connections`](siblings-links-are-forgotten.md)
 - [A server whose handlers hang keeps every place of `max_in_flight`](sick-server-keeps-every-place.md)
 - [A slow route can be refused below 1/(1+T) of the cap (open beside another service)](slow-route-refused-early.md)

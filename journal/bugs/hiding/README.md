@@ -51,6 +51,7 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [One gateway showed another's inner address](other-gateways-inner-address.md)
 - [A list's page was cut as if its rows were bytes](page-is-cut-as-bytes.md)
 - [A compressed 206 that was no range of bytes got 502](paged-206-is-withheld.md)
+- [Large br responses that are fetched together are cut](parallel-br-reports-are-cut.md)
 - [An address passed in a PDF's Unicode string](pdf-octal-escapes.md)
 - [An address passed in a PDF's octal escapes](pdf-octal-strings.md)
 - [Protobuf's tags and lengths were read as digits](protobuf-neighbour-bytes.md)

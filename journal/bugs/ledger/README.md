@@ -18,6 +18,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Adding or removing `client_ca` forgot every key](client-ca-forgets-keys.md)
 - [A fresh copy of an export from just before a loss freed a charged key](copied-export-frees-charged-key.md)
 - [A cut-off gateway refused a request whose key it could not free](cut-off-gateway-refuses-amid-a-claim.md)
+- [A cut-off region keeps announcing, and its clients cannot pay](cut-off-region-keeps-announcing.md)
 - [Keys that an export had cut short or encoded were freed](cut-or-encoded-keys-freed.md)
 - [One bad bit made the last copy of the ledger discard itself](damage-after-shrinking.md)
 - [One damaged answer stopped a lone gateway](damaged-answer-stops-lone-gateway.md)
@@ -92,9 +93,11 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One voter's stale error decided a key](one-voters-error-decides.md)
 - [Acknowledged payments ended as lost when a lone gateway's supervisor died](orphaned-shards-lose-outcomes.md)
 - [The retry of a charged payment was told that nothing ran](paid-key-is-told-nothing-ran.md)
+- [A pooled client stayed at a gateway that had lost the ledger](pooled-client-stays-at-cut-off-gateway.md)
 - [A keyed PUT could not follow a 301 or 302](put-cannot-follow-a-302.md)
 - [With quoted keys, a true export freed nothing](quoted-keys-date-no-export.md)
 - [A key raced from three origins was refused at all three](raced-key-all-refused.md)
+- [Racing copies of a payment were told that the ledger was unavailable](racing-copies-told-unavailable.md)
 - [With two voters stopped, refusals came late](ranges-without-a-majority-hold-others-up.md)
 - [A controller reboots while a site is down](rebooted-controller-beside-an-absent-site.md)
 - [Under a `former_` line the recipe freed everything](recipe-fails-under-former-name.md)
@@ -102,6 +105,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [The recipe for lost outcomes freed charged payments whose keys it misread](recipe-misreads-exports.md)
 - [One merchant's row resolved another's key](recipe-takes-other-merchants-key.md)
 - [A payment behind a redirect ran again before its retention had passed](redirect-expires-before-its-follower.md)
+- [A client that paid behind a redirect from before a move got 422](redirect-outlives-its-use.md)
 - [Redirects that lead back to an earlier URL](redirects-that-lead-back.md)
 - [A refusal used up its key, and a new key got a conflict](refusal-outruns-its-release.md)
 - [`init` missed a rename when another service took the name](rename-passes-init.md)
@@ -124,6 +128,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [`resolve` changed bytes that are not UTF-8](resolve-mangles-bytes.md)
 - [`resolve` replaced a stored success at a voter that had yet to copy it](resolve-replaces-an-uncopied-success.md)
 - [`resolve done` exited 0 and changed nothing](resolve-says-yes-and-does-nothing.md)
+- [A resolved key ran again after a voter's absence](resolve-trusts-a-keys-age.md)
 - [A certified payment runs again at another default soon after it was resolved](resolved-key-outlives-its-footprint.md)
 - [A payment behind a redirect runs again soon after it was resolved](resolved-step-outlives-its-redirects.md)
 - [A client that had paid behind a redirect, and started again, was told to use a new key](restart-behind-a-redirect-gets-422.md)
@@ -141,6 +146,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [`ledger show` called a paid key unused](show-calls-a-paid-key-unused.md)
 - [`ledger show` called a paid key unused](show-calls-a-typed-key-unused.md)
 - [`ledger show` called a payment answered that never ran](show-reports-a-neighbours-key.md)
+- [A site that is newer than the controller's snapshot was not awaited](site-newer-than-the-snapshot.md)
 - [A very slow voter was worse than a dead one](slow-voter-returns-to-its-seat.md)
 - [Keys that a spreadsheet had rewritten were freed](spreadsheet-rewrites-keys.md)
 - [A returning voter told the retry of a paid request to use a new key](stale-error-advises-a-new-key.md)
@@ -162,3 +168,4 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [An account header that the gateway removes was accepted](upgrade-drops-account-header.md)
 - [Two services' equal keys clashed for a retention after an upgrade](upgrade-makes-services-clash.md)
 - [A gateway with another mesh's disk stopped the ledger](used-disk-stops-the-ledger.md)
+- [A key ran twice because its UUID stood beside a hex letter](uuid-beside-a-hex-letter.md)

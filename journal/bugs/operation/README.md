@@ -67,4 +67,5 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [`status --wait` passed while a change of voters was held back](wait-passes-a-held-back-change.md)
 - [`status --wait` passed while the store had no quorum](wait-passes-without-a-quorum.md)
 - [A wildcard host fits no certificate that lists its names](wildcard-host-fits-no-certificate.md)
+- [A certificate for another domain is accepted for a wildcard host](wrong-certificate-for-a-wildcard.md)
 - [Stopping a unit deleted the runtime directory](wrong-unit-darkens-site.md)

@@ -10,6 +10,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A cut upload loses its key if its TLS server is slow to read](alert-waits-behind-unread-body.md)
 - [An HTTP/2 application's PINGs and confirmations went unheard](applications-pings-and-early-hints.md)
 - [A batch of HTTP/2 requests is taken for a flood of empty frames](batch-is-taken-for-a-flood-of-frames.md)
+- [A large cancelled upload gets later payments on its connection refused](blocked-upload-misses-its-cancellation.md)
 - [A large keyed gRPC call ran twice if its client broke off behind a message](broken-off-call-ran-twice.md)
 - [A keyed gRPC call stays running after its server has lost power](call-outlives-its-servers-power.md)
 - [A gRPC call that was cancelled before the server's metadata ran on](calls-were-not-cancelled-before-metadata.md)
@@ -18,6 +19,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A cancelled upload gets later payments on its connection refused](cancelled-upload-keeps-its-turn.md)
 - [Checks kept a name that the application no longer accepted](checks-keep-a-refused-name.md)
 - [Some fields that name a client's address could be forged](client-address-in-other-fields.md)
+- [Lines of JSON that a crash had cut were stored as a whole answer](cut-json-lines-look-whole.md)
 - [The application's complaint about a cut upload was stored](cut-upload-error-stored.md)
 - [A broken-off batch was paid twice at a Python server with TLS](cut-upload-looks-whole-over-tls.md)
 - [A cut upload's retry was acknowledged, and never arrived](cut-upload-replayed-as-accepted.md)

@@ -5,8 +5,8 @@ Over HTTP/1.1 such an upload lost its key when the handler then answered 503, th
 
 **Cause.** While the socket to the server was full, `Call::send_more` did not look at the client.
 
-**Fix.** An unfinished upload that has no answer yet is cut as soon as its client resets it.
+**A failed try.** We cut an unfinished upload as soon as its client reset it. That freed the key before the server was heard. Another model tester then had a handler act on the first line and answer 202, and the retry charged twice in 4 of 4 runs. We undid the change, since a refusal is the lesser harm.
 
-**Cost.** One whose end still lay unread in the gateway's socket at that reset no longer runs.
+**Still open.** Passing the turn at once, and freeing the key only on the server's answer, was not tried.
 
 **Tests.** `tests/faults/test_cancelled_uploads_over_tls.py`, with 10 MB, and `test_cancelled_large_uploads.py`.

@@ -38,6 +38,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A site without a lease served by old rules](lost-withdrawal-opens-the-gate.md)
 - [A lost write went unnoticed](lost-write-goes-unnoticed.md)
 - [A block of `::ffff:192.0.2.7` blocked nobody](mapped-address-blocks-nobody.md)
+- [A missed request rule shut every gateway](missed-request-rule-shuts-every-gateway.md)
 - [The fixes to list files misread or refused files that 0.4.0 read rightly](neighbouring-cells-change-entries.md)
 - [Replacing ledger.key unblocked every blocked credential](new-ledger-key-unblocks-credentials.md)
 - [A rule's note can drive another operator's terminal](note-drives-the-terminal.md)
@@ -51,14 +52,15 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [Protecting a network deleted the blocks inside it](protection-deletes-blocks.md)
 - [A reader stopped rule writes](reader-blocks-rule-writes.md)
 - [A reader could withdraw every site or freeze the leader](readers-use-up-the-loop.md)
-- [A site vouches for the old store that filled it (open)](refilled-site-vouches-after-a-restart.md)
+- [A site vouches for the old store that filled it](refilled-site-vouches-after-a-restart.md)
 - [Refused calls kept their places](refused-calls-leak-places.md)
 - [A refused restore had already deleted lists](refused-restore-changes-rules.md)
 - [Renaming a service lifted its request rules](rename-lifts-request-rules.md)
-- [A repeated restore counts an outage (open)](repeated-restore-counts-an-outage.md)
+- [A repeated restore counts an outage](repeated-restore-counts-an-outage.md)
 - [One request could count several times against a limit](request-counts-twice.md)
 - [A gateway's restart during a hold withdrew every site](restart-in-a-hold-withdraws-every-site.md)
 - [Each restart of a gateway gave every client a new allowance](restart-renews-allowances.md)
+- [A restore banned a partner again](restore-bans-a-partner.md)
 - [A restore ends blocks whose time should have stood still](restore-counts-an-outage.md)
 - [Ending a hold lifted every block for a moment](restore-lifts-every-block.md)
 - [A restore brought back rules that had expired](restore-revives-expired-rules.md)

@@ -10,6 +10,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [A drain was forgotten with the controllers' disks](drain-lost-with-the-store.md)
 - [Any drain passed while no transit was sure](drain-passes-while-no-transit-is-sure.md)
 - [A drain straight after another site's SIGTERM took the last route](drain-straight-after-sigterm.md)
+- [An old store overwrote the saved plan before any site had reported](export-before-any-site-reports.md)
 - [A drain's forecast lost the load of a link that had just been withdrawn](forecast-loses-a-lingering-load.md)
 - [A graceful withdrawal got the route damped](graceful-shutdown-passes-damping.md)
 - [An old store overwrites the saved plan while half of the sites are down](half-of-the-sites-spare-no-plan.md)
@@ -20,6 +21,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [A machine's drain could take the last IPv6 route, or overload its site](machines-drain-skips-the-forecast.md)
 - [A store that missed only steering commands was trusted](mode-lost-with-a-forced-store.md)
 - [A machine from a drained site drained the whole site that it joined](moved-machine-drains-its-new-site.md)
+- [A new leader forgot how far a recovery had got](new-leader-forgets-a-recovery.md)
 - [A change of leader delayed the baseline's return by up to five minutes](new-leader-reads-old-ages.md)
 - [A new site or link began with a withdrawal's penalty](new-site-cannot-be-relieved.md)
 - [A flood that began in a long handover was not seen](no-load-in-a-handover.md)

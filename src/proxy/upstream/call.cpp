@@ -158,12 +158,6 @@ bool Call::send_more() {
     const Io result = application_.try_send(unsent_);
     moved |= unsent_.size() < before;
     sent_bytes_ += before - unsent_.size();
-    // A cancelled upload must not keep its turn and its key until its server reads on. Once it has been
-    // answered, its client may have left with the rest still in our socket.
-    if (result == Io::blocked && final_status_ == 0 && !request_.is_whole() && request_.is_abandoned()) {
-      cut_upload({std::nullopt, Ending::broken});
-      break;
-    }
     const bool awaits_server = holds_tail_ && !has_spoken_ && !application_.confirmed_head();
     if (result == Io::blocked || (result == Io::done && awaits_server)) {
       was_held_up_ = true;
@@ -181,7 +175,11 @@ bool Call::send_more() {
     }
     if (!is_uploading_ || request_.stream().must_give_way()) break;
     bool blocked = false;
-    if (const auto trouble = request_.read_tail(blocked)) cut_upload(*trouble);
+    client_trouble_ = request_.read_tail(blocked);
+    if (client_trouble_) {
+      is_uploading_ = false;
+      upload_was_cut_ = !answer_.done();
+    }
     if (blocked || client_trouble_) break;
     take_tail();
   }
@@ -191,12 +189,6 @@ bool Call::send_more() {
   next_count_ = now + kCountPeriod;
   unacknowledged_ = 0;
   return true;
-}
-
-void Call::cut_upload(Trouble trouble) {
-  client_trouble_ = trouble;
-  is_uploading_ = false;
-  upload_was_cut_ = !answer_.done();
 }
 
 // The socket holds megabytes, which a slow application works through long after the last write.

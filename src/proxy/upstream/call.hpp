@@ -81,7 +81,6 @@ class Call {
   void add_body(std::string_view more, bool is_last);
   void take_tail();
   bool send_more();
-  void cut_upload(Trouble trouble);
   bool has_taken_more();
   /// For how long the other end may do nothing.
   [[nodiscard]] Duration timeout() const;
