@@ -75,6 +75,17 @@ Cells give runs 1 / 2 / 3. CPU is in µs a request. "Origin" is gateway + worker
 - CPU a request falls as load rises, so the 39% rise at the limit partly reflects the lower rate. The fixed rates compare like with like.
 - Nearly all of the rise at origins is in the workers. Nothing was profiled or bisected, so no single fix is shown to be the cause.
 
+## Later commits
+
+The same keyed command gave these limits, in three runs of each in turn. The manual has the last row. The ranges are wide, and nothing was profiled.
+
+| Commit | Requests/s | µs each | Times nginx |
+| --- | --- | --- | --- |
+| d27f207d | 16,383 / 18,048 / 17,959 | 138 / 116 / 123 | 1.53 / 1.21 / 1.36 |
+| 79dcc7d1 | 14,636 / 13,214 / 16,142 | 158 / 173 / 147 | 1.62 / 1.88 / 1.52 |
+| d27f207d again | 19,562 / 14,671 / 14,789 | 119 / 156 / 145 | 1.29 / 1.58 / 1.32 |
+| 4e9406e2 | 17,743 / 9,805 / 9,734 | 128 / 237 / 237 | 1.40 / 2.37 / 2.47 |
+
 ## The mission
 
 d27f207d and f85f5c83 ran it in turn at `--scale 2000`, on an idle machine with 32 cores. All six runs were valid and kept the five promises.

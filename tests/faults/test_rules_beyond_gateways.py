@@ -49,5 +49,16 @@ def test_the_word_of_a_site_only_makes_request_rules_stricter():
         mesh.must(f"rules {change}")
     await_missed_rules(mesh, "a1")
     assert mesh.ask(key="pay").status == 200
-    assert mesh.ask("/lifted", headers={"X-New": "1"}).label == "403 blocked"
-    assert mesh.ask("/spared", headers=friend).label == "403 blocked"
+    assert mesh.ask("/lifted", headers={"X-New": "1"}).label == "503 gateway_busy"
+    assert mesh.ask("/spared", headers=friend).label == "503 gateway_busy"
+
+
+def test_a_pooled_client_leaves_a_gateway_that_missed_the_end_of_a_block():
+    mesh = Mesh(THREE_ORIGINS).up()
+    mesh.must("rules add drop requests path /refund")
+    client = mesh.client_of("a1")
+    require(until(lambda: client.ask("/refund").status == 403, 10), "nothing is blocked")
+    split(mesh, ["a1"], ["c-1"])
+    mesh.must("rules remove requests path /refund")
+    await_missed_rules(mesh, "a1")
+    assert until(lambda: client.ask("/refund").status == 200, 20, 0.5)

@@ -11,6 +11,8 @@
 | Shut only while another gateway serves | Rejected. A blocked credential would pass again |
 | Release nothing that most gateways lack | Rejected. One expiry would hold up every later packet rule |
 
+**A second try.** At first the gateway's own `drop` rules still gave 403. A model tester showed that a client whose `allow` was widened then earned a ban, and that a pooled client stayed behind a lifted `drop`. Every `drop` now gives 503 `gateway_busy` while the gateway is behind, which closes the connection and counts towards no ban.
+
 **Cost.** One new message. A lifted `drop` or a new `allow` waits for a controller. A gateway still refuses everyone between learning that it is behind and getting the text, such as just after a restart.
 
 **Tests.** `tests/faults/test_rules_beyond_gateways.py`.

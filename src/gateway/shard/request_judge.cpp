@@ -37,7 +37,6 @@ struct RequestJudge::Rule {
   std::uint64_t digest = 0;
   Limit limit;
   RuleMeters::Counts* counts = nullptr;
-  bool is_unconfirmed = false;
 };
 
 RequestJudge::RequestJudge() = default;
@@ -56,12 +55,11 @@ void RequestJudge::set_rules(const wire::RequestRules& rules, const UniqueFd& me
                       .per = match.per,
                       .digest = key.digest(text),
                       .limit = {std::max(record.rule.rate_pps, 1U), match.period_s},
-                      .counts = &meters_->counts.at(index),
-                      .is_unconfirmed = std::ranges::count(rules.unconfirmed(), text) > 0});
+                      .counts = &meters_->counts.at(index)});
   }
-  std::ranges::sort(
-      rules_, {}, [](const Rule& rule) { return std::tuple(rule.action, rule.is_unconfirmed, rule.digest); });
+  std::ranges::sort(rules_, {}, [](const Rule& rule) { return std::tuple(rule.action, rule.digest); });
   are_stale_ = rules.are_stale();
+  are_interim_ = rules.are_interim();
   restricted_accounts_.clear();
   for (const Rule& rule : rules_) {
     for (const RequestFacts::Condition& condition : rule.conditions) {
@@ -80,8 +78,8 @@ std::optional<proxy::Refusal> RequestJudge::judge(const proxy::Query& query, boo
   const auto refuse = [&](const Rule& rule) {
     ++rule.counts->refused;
     refusal = rule.action == Action::drop ? proxy::Refusal::blocked : proxy::Refusal::rate_limited;
-    // A block is final and counts towards a ban, which is too much to rest on the sites' word.
-    if (rule.action == Action::drop && rule.is_unconfirmed) refusal = proxy::Refusal::gateway_busy;
+    // A block is final and counts towards a ban, but this one may have been lifted.
+    if (rule.action == Action::drop && are_interim_) refusal = proxy::Refusal::gateway_busy;
   };
   // No limit is spent until all are known to have room.
   absl::InlinedVector<std::pair<const Rule*, LimitMeter*>, 8> limits;

@@ -24,6 +24,7 @@ class RequestJudge {
   struct Rule;
 
   bool are_stale_ = false;
+  bool are_interim_ = false;
   bool has_rules_ = false;
   std::vector<Rule> rules_;  // in order of their actions
   std::vector<std::uint64_t> restricted_accounts_;

@@ -51,12 +51,12 @@ bool RequestRules::follow_log() {
   interim_ = log_.interim_rules();
   const wire::RequestRules old = std::exchange(rules_, {});
   rules_.set_are_stale(log_.is_behind());
+  rules_.set_are_interim(interim_.has_value());
   std::set<std::uint32_t> taken;
   for (const auto& [text, index] : old.counts_by_rule()) taken.insert(index);
   std::uint32_t unused = 0;
   for (const rules::Record& record : interim_ ? *interim_ : records_) {
     const std::string text = rules::to_string(record);
-    if (std::ranges::count(records_, record) == 0) rules_.add_unconfirmed(text);
     std::uint32_t& index = (*rules_.mutable_counts_by_rule())[text];
     if (old.counts_by_rule().contains(text)) {
       index = old.counts_by_rule().at(text);
