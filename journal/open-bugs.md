@@ -69,4 +69,5 @@
 | A machine's drain 3 s after a site's, with the whole mesh on one busy core | It was accepted, and left the site 160% full, although the forecast now counts that load |
 | A recorded load with faults, on a machine with a load of 300 | `key_held`, `out_of_turn` and resets around a hand-over of 24 s |
 | 12,482 real files through the hiding | Two harmless programs got 502 |
+| `many_small_sources_cannot_take_every_socket`, on full cores | One payment of ten was reset. It did not come again in 40 runs |
 | A recorded load with faults, 278,000 requests | One late refusal, and 320 resets just after a restart of the whole mesh |

@@ -58,7 +58,7 @@ def test_a_pooled_client_leaves_a_gateway_that_missed_the_end_of_a_block():
     mesh.must("rules add drop requests path /refund")
     client = mesh.client_of("a1")
     require(until(lambda: client.ask("/refund").status == 403, 10), "nothing is blocked")
-    split(mesh, ["a1"], ["c-1"])
+    split(mesh, ["a1"], ["c-1", "b1", "c1"])
     mesh.must("rules remove requests path /refund")
     await_missed_rules(mesh, "a1")
     assert until(lambda: client.ask("/refund").status == 200, 20, 0.5)

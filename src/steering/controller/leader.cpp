@@ -251,12 +251,15 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
     needs_generation_ = true;
     return commit();
   }
+  answer_report(from, *site, report);  // first, since a write under way keeps it from catching up
   if (has_vouched) commit();
+}
 
+void Leader::answer_report(config::NodeId from, SiteIndex site, const wire::Report& report) {
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
   const wire::Orders& orders = committed->second;
-  if (is_outdated(orders, *scheduler_, *site)) return commit();
+  if (is_outdated(orders, *scheduler_, site)) return commit();
   const std::uint64_t theirs = report.orders().generation();
   const bool agrees = theirs == orders.generation() && same_orders(report.orders(), orders);
   if (!agrees || !report.confirmed()) send_orders(from);

@@ -74,6 +74,7 @@ class Leader {
   Instant listen_to(SiteMachines& machines) const;
   void write();
   void send_orders(config::NodeId machine);
+  void answer_report(config::NodeId from, SiteIndex site, const wire::Report& report);
   [[nodiscard]] wire::Orders orders_for(SiteIndex site) const;
 
   Services& services_;
