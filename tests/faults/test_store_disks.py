@@ -241,10 +241,11 @@ def test_a_forced_store_that_is_thrown_away_gives_way_once_the_former_is_forced(
     mesh.must("rules add drop 192.0.2.1")
     mesh.stop("c-1")
     run_in_place_of_the_controller(mesh, ["c-2"])
-    obeyed = mesh.log("s1").count("obeying orders")
     mesh.reload("a1", "s1")
+    orders = Path("state-s1/steering-orders")
+    obeyed = orders.read_bytes()
     mesh.found_again()
-    require(until(lambda: mesh.log("s1").count("obeying orders") > obeyed, 30), "the site does not hear the forced store")
+    require(until(lambda: orders.read_bytes() != obeyed, 30), "the site does not hear the forced store")
     mesh.kill("c-2", wipe=True)
 
     mesh.controllers = ["c-1"]

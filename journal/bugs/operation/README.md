@@ -64,7 +64,7 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [`status` believed a controller that was cut off](status-believes-cut-off-controller.md)
 - [systemd killed a long drain](systemd-kills-long-drain.md)
 - [`trace` showed another account's payment as an attempt at this one](trace-joins-two-accounts.md)
-- [A site's first report no longer brought it new orders](vouching-delays-the-orders.md)
+- [A test waited for a log line that need not come](vouching-delays-the-orders.md)
 - [`status --wait` passed while a change of voters was held back](wait-passes-a-held-back-change.md)
 - [`status --wait` passed while the store had no quorum](wait-passes-without-a-quorum.md)
 - [A wildcard host fits no certificate that lists its names](wildcard-host-fits-no-certificate.md)
