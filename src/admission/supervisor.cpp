@@ -79,7 +79,7 @@ void Supervisor::reconfigure(const config::MeshConfig& config, Instant now) {
     const auto old = known.find(id);
     if (old == known.end()) continue;
     peer.report = old->second.report;
-    peer.heard = old->second.heard;
+    peer.silence = old->second.silence;
   }
   const config::Origin& origin = config.origins[origin_];
   share_.set_home(home_share(origin, self_), now);
@@ -235,7 +235,7 @@ void Supervisor::handle_report(NodeId from, const Report& report, Instant now) {
   const auto peer = peers_.find(from);
   if (peer == peers_.end() || !is_sane(report)) return;
   peer->second.report = report;
-  peer->second.heard = now;
+  peer->second.silence.emplace(now, kTickPeriod);
   const Instant since{Duration(report.loan_since_ns())};
   if (peer->second.origin == origin_ && since <= now) {
     share_.borrow(from, report.loan(), since);
@@ -289,7 +289,7 @@ void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function
     const auto claim =
         peer.report.claims().find(peer.report.claims().contains(limit.key) ? limit.key : limit.former_key);
     const bool holds =
-        peer.heard && now - *peer.heard < limit.outlasts_silence && claim != peer.report.claims().end();
+        peer.silence && peer.silence->length(now) < limit.outlasts_silence && claim != peer.report.claims().end();
     const bool has_bequeathed = !peer.is_heard(now) && share_.inherited() > 0;
     siblings.push_back(
         {holds ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns())), has_bequeathed});
@@ -532,6 +532,9 @@ Supervisor::Orders Supervisor::tick(Instant now) {
   counts_.pool.advance(now);
   const bool sheds = since_tick_.sheds;
   const Tick tick = measure(now - std::exchange(last_tick_, now));
+  for (auto& [id, peer] : peers_) {
+    if (peer.silence) peer.silence->tick(now);
+  }
   divide_limits(tick.elapsed, now);
   const Report own = own_report(now);
   std::map<size_t, Load> origins{{origin_, Load(own)}};

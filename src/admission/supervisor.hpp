@@ -12,6 +12,7 @@
 #include "admission/fairness/trait_watch.hpp"
 #include "admission/limits/division.hpp"
 #include "admission/summary.hpp"
+#include "base/silence.hpp"
 
 namespace seawall::admission {
 
@@ -90,13 +91,13 @@ class Supervisor {
   struct Peer {
     size_t origin = 0;
     Report report;
-    std::optional<Instant> heard;
+    std::optional<Silence> silence;  ///< None until it is first heard.
     Instant next_bequest;
 
-    [[nodiscard]] bool is_heard(Instant now) const { return heard && now - *heard < 1s; }
+    [[nodiscard]] bool is_heard(Instant now) const { return silence && silence->length(now) < 1s; }
     [[nodiscard]] bool is_live(Instant now) const { return is_heard(now) && report.home() > 0; }
     /// A detour to a dead host ends in doubt.
-    [[nodiscard]] bool is_fresh(Instant now) const { return heard && now - *heard <= 4 * kTickPeriod; }
+    [[nodiscard]] bool is_fresh(Instant now) const { return silence && silence->length(now) <= 4 * kTickPeriod; }
     [[nodiscard]] Detour as_host(NodeId id) const {
       const Load load(report);
       return {id, load.demand, load.capacity() - load.waiting, report.draining()};

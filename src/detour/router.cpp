@@ -22,6 +22,13 @@ wire::Parcel notice_of_break(std::uint64_t peer, bool for_host) {
   return parcel;
 }
 
+/// Begins the silence or lets it go on, and returns its length.
+Duration prolong(std::optional<Silence>& silence, Instant now) {
+  if (!silence) silence.emplace(now, Router::kTickPeriod);
+  silence->tick(now);
+  return silence->length(now);
+}
+
 }  // namespace
 
 using mesh::Address;
@@ -82,8 +89,7 @@ void Router::tick(Instant now) {
   for (auto& [peer, progress] : progress_) {
     note_progress(peer);
     if (progress.backlog == 0) continue;
-    if (!progress.stuck_since) progress.stuck_since = now;
-    progress.stuck_for = now - *progress.stuck_since;
+    progress.stuck_for = prolong(progress.stuck, now);
   }
   for (auto& [link, route] : routes_) {
     if (route.may_have_pipes && stuck_for(link.peer) >= kPatienceWithAShard) {
@@ -92,10 +98,8 @@ void Router::tick(Instant now) {
     }
     const mesh::Peer* peer = mesh_.find_lane(Address::from_number(link.peer));
     if (peer != nullptr && peer->reachable) {
-      route.unreachable_since.reset();
-    } else if (!route.unreachable_since) {
-      route.unreachable_since = now;
-    } else if (now - *route.unreachable_since >= kPatience) {
+      route.unreachable.reset();
+    } else if (prolong(route.unreachable, now) >= kPatience) {
       break_here(link, route);
     }
   }
@@ -134,7 +138,7 @@ bool Router::has_backlog() const {
 bool Router::is_congested() const {
   return std::ranges::any_of(routes_, [this](const auto& entry) {
     const auto& [link, route] = entry;
-    return link.is_host && !route.unreachable_since && backlog(link.peer) > kCongestedBytes;
+    return link.is_host && !route.unreachable && backlog(link.peer) > kCongestedBytes;
   });
 }
 

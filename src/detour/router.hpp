@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "base/silence.hpp"
 #include "detour/pipes.hpp"
 #include "mesh/mesh.hpp"
 
@@ -13,6 +14,8 @@ namespace seawall::detour {
 
 class Router {
  public:
+  static constexpr Duration kTickPeriod = 250ms;
+
   struct Host {
     std::uint64_t address = 0;  ///< As Pipes::open() takes it.
     Duration round_trip{};
@@ -42,13 +45,13 @@ class Router {
  private:
   struct Route {
     bool may_have_pipes = false;
-    std::optional<Instant> unreachable_since;
+    std::optional<Silence> unreachable;
   };
 
   /// A frozen shard's gateway still answers pings, so only its acknowledgements show that it runs.
   struct Progress {
     size_t backlog = 0;  ///< When last looked at.
-    std::optional<Instant> stuck_since;
+    std::optional<Silence> stuck;
     Duration stuck_for{};
   };
 

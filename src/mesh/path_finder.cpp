@@ -6,6 +6,7 @@ namespace seawall::mesh {
 
 PathFinder::PathFinder(Via first_path, Duration round_trip, Instant now)
     : send_path_(first_path),
+      silence_(now, kPingInterval),
       last_heard_direct_(now - 2 * kPathTimeout),
       last_heard_relay_(last_heard_direct_) {
   round_trips_.fill(round_trip);
@@ -13,7 +14,7 @@ PathFinder::PathFinder(Via first_path, Duration round_trip, Instant now)
 }
 
 void PathFinder::on_heard(Via via, Instant now) {
-  last_heard_ = now;
+  silence_.restart(now);
   if (via == kDirect) {
     last_heard_direct_ = now;
   } else if (via == relay_heard_ || now - last_heard_relay_ > kPathTimeout / 2) {
@@ -38,6 +39,7 @@ void PathFinder::on_ping(const wire::Ping& ping, Instant now) {
 
 wire::Ping PathFinder::make_ping(const ReplayWindow& received, Instant now) {
   constexpr std::uint64_t kPacketsPerSample = 8;
+  silence_.tick(now);
   const std::uint64_t sent = received.sent_count() - counted_sent_;
   if (sent >= kPacketsPerSample) {
     const auto arrived = static_cast<double>(received.received_count() - counted_received_);
@@ -49,14 +51,14 @@ wire::Ping PathFinder::make_ping(const ReplayWindow& received, Instant now) {
       now - last_heard_direct_ <= kPathTimeout || last_heard_direct_ >= last_heard_relay_;
   return {.sent_ns = now.time_since_epoch().count(),
           .echo_ns = newest_ping_ns_ == 0 ? 0 : newest_ping_ns_ + (now - newest_ping_heard_).count(),
-          .hears_you = now - last_heard_ <= kPathTimeout,
+          .hears_you = silence_.length(now) <= kPathTimeout,
           .hears_via = hears_direct ? kDirect.value : relay_heard_.value,
           .loss = static_cast<std::uint16_t>(receiving_loss_ * 65535)};
 }
 
 void PathFinder::describe(Peer& peer, Instant now) const {
-  peer.last_heard = last_heard_;
-  peer.reachable = heard_back_ && now - last_heard_ <= 1s;
+  peer.last_heard = silence_.began();
+  peer.reachable = heard_back_ && silence_.length(now) <= 1s;
   peer.relayed = send_path_ != kDirect;
   peer.round_trip = std::ranges::min(round_trips_);
   peer.loss = sending_loss_;

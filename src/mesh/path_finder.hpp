@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/silence.hpp"
 #include "mesh/peer_table.hpp"
 #include "mesh/replay_window.hpp"
 #include "mesh/wire.hpp"
@@ -23,12 +24,13 @@ class PathFinder {
   /// Call it for every authentic packet.
   void on_heard(Via via, Instant now);
   void on_ping(const wire::Ping& ping, Instant now);
+  /// Call it every kPingInterval.
   wire::Ping make_ping(const ReplayWindow& received, Instant now);
 
   [[nodiscard]] Via send_path() const { return send_path_; }
   /// Whether pings should try every relay.
   [[nodiscard]] bool is_searching(Instant now) const {
-    return !heard_back_ || now - last_heard_ > kPathTimeout / 2;
+    return !heard_back_ || silence_.length(now) > kPathTimeout / 2;
   }
   /// Brings the peer's measured fields up to date.
   void describe(Peer& peer, Instant now) const;
@@ -40,7 +42,7 @@ class PathFinder {
   std::array<Duration, 16> round_trips_{};  // the least of them stands, since queues and pauses only add
   size_t round_trip_count_ = 0;
 
-  Instant last_heard_;
+  Silence silence_;
   Instant last_heard_direct_;
   Via relay_heard_;
   Instant last_heard_relay_;

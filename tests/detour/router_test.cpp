@@ -55,6 +55,16 @@ TEST_F(Routers, PassOverAFrozenShardAndThenGiveUpOnItsPipes) {
   EXPECT_EQ(router.reach(SlowMesh::kHost).value().address, first);
 }
 
+TEST_F(Routers, DoNotHoldTheirOwnPauseAgainstAShard) {
+  send_and_wait();
+  router.tick(now += 1s);
+  EXPECT_EQ(breaks, 0);
+  router.tick(now += 900ms);
+  EXPECT_EQ(breaks, 0);
+  for (int i = 0; i < 3; ++i) send_and_wait();
+  EXPECT_EQ(breaks, 1);
+}
+
 TEST_F(Routers, KeepToAShardThatAcknowledgesLessThanItIsSent) {
   for (int i = 0; i < 20; ++i) {
     send_and_wait();
