@@ -65,7 +65,7 @@ function(seawall_model_test name timeout)
   endif()
 endfunction()
 
-# A GoogleTest program of every .cpp in this folder. SYSTEM makes them system tests.
+# A GoogleTest program of every .cpp in this folder. Each test gets two cores of its own. SYSTEM makes them system tests.
 function(seawall_tests name)
   cmake_parse_arguments(PARSE_ARGV 1 arg "SYSTEM" "" "")
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
@@ -76,7 +76,7 @@ function(seawall_tests name)
     set(properties ${SEAWALL_SYSTEM_TEST} TIMEOUT 600)
     set_target_properties(${name} PROPERTIES CROSSCOMPILING_EMULATOR ${SEAWALL_SEALED})
   else()
-    set(properties LABELS unit TIMEOUT 600)
+    set(properties LABELS unit PROCESSORS 2 PROCESSOR_AFFINITY TRUE TIMEOUT 600)
   endif()
   gtest_discover_tests(${name} NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
 endfunction()

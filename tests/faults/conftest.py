@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from rig.cores import Cores, generator_cores
 from rig.mesh import Mesh
 from rig.open_bug import Record
 from rig.shell import SetUpFailed, run, sh
@@ -15,6 +16,19 @@ def pytest_generate_tests(metafunc):
         metafunc.parametrize("shard_count", [0, 4], ids=["few_shards", "four_shards"], indirect=True)
     if metafunc.definition.get_closest_marker("both_tcps"):
         metafunc.parametrize("tcp_kind", ["fast", "kernel"], indirect=True)
+
+
+def cores_to_generate(item):
+    fixtures = [definitions[-1].func for definitions in item._fixtureinfo.name2fixturedefs.values()]
+    parameters = filter(callable, item.callspec.params.values()) if hasattr(item, "callspec") else []
+    return generator_cores([item.function, *fixtures, *parameters])
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if cores := cores_to_generate(item):
+            item.add_marker("load" if cores == 1 else "heavy_load")
 
 
 @pytest.fixture(autouse=True)
@@ -28,6 +42,7 @@ def tcp_kind(request):
 
 
 def pytest_runtest_setup(item):
+    Cores.for_generators = cores_to_generate(item)
     Record.is_marked = bool(item.get_closest_marker("open_bug"))
 
 

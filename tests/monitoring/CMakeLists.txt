@@ -1,5 +1,6 @@
 if(NOT SEAWALL_SANITIZE)
   add_test(NAME alert_rules COMMAND promtool test rules ${CMAKE_CURRENT_SOURCE_DIR}/alerts_test.yml)
+  set_tests_properties(alert_rules PROPERTIES PROCESSOR_AFFINITY TRUE)
   add_test(NAME watching_an_attack COMMAND ${SEAWALL_SEALED} ${CMAKE_CURRENT_SOURCE_DIR}/watch-an-attack ${PROJECT_BINARY_DIR}/bin)
   set_tests_properties(watching_an_attack PROPERTIES ${SEAWALL_SYSTEM_TEST} TIMEOUT 600)
 endif()
