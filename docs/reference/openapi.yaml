@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Seawall
-  version: 0.5.0
+  version: 0.6.0
   description: |
     Any controller takes any call, with a user's client certificate. Readers may only GET.
     A path below /v1/nodes/NAME is passed on to that node, which also serves the rest of it on its own socket.

@@ -74,10 +74,9 @@ def test_a_mesh_is_upgraded_one_node_at_a_time_under_payments_and_detours():
         assert until(lambda: {mesh.client_of(name).ask_once("/new").label for name in mesh.gateways()} == {"403 blocked"}, 10)
         assert until(lambda: mesh.client("100.80.0.77").ask_once(timeout=1).label == "timeout", 10)
 
-        # 0.4.0 cannot restart in place among slow payments.
         with Payers([mesh.client_of(name) for name in mesh.gateways() * 3], seconds_each=3) as slow:
             for name in ("b1", "c1", "s1", "s2"):
-                mesh.upgrade(name, in_place=name in mesh.sites)
+                mesh.upgrade(name, in_place=name != "c1")
     assert mesh.old_nodes() == []
     for payers in (quick, slow):
         assert set(tally(payers.answers.values())) == {"200"} and payers.are_all_replayed(mesh)

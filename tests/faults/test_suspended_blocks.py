@@ -1,12 +1,10 @@
-"""During an upgrade the lead can pass back to a controller of the last release, which knows no suspended blocks."""
+"""During an upgrade the lead can pass back to a controller of the last release."""
 import pytest
 
-from rig.open_bug import excused_if
 from rig.shell import require, until
 from test_rolling_upgrade import NEW, OLD, MixedMesh
 
 
-@pytest.mark.open_bug("a controller of 0.4.0 takes a suspended block for one that the sites have")
 @pytest.mark.parametrize("event", ["a_site_restarts", "the_protection_ends"])
 def test_a_suspended_block_follows_its_protection_under_a_leader_of_the_last_release(event):
     mesh = MixedMesh()
@@ -25,8 +23,7 @@ def test_a_suspended_block_follows_its_protection_under_a_leader_of_the_last_rel
     restart(OLD, "c-1")
     restart(OLD, "s1") if event == "a_site_restarts" else mesh.must("rules clear protected")
     mesh.await_service()
-    with excused_if(mesh.router.answers_syn(1, "11.0.5.6")):
-        assert until(is_right, 3)
+    assert until(is_right, 3)
     for name in ("c-1", "s1"):
         restart(NEW, name)
     mesh.await_service()

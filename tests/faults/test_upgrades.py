@@ -17,7 +17,7 @@ from rig.network import link
 from rig.shell import BIN, background, now, require, sh, together, until
 
 RELEASED = Path(__file__).parent / "released"
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 PAID = [f"paid-{n}" for n in range(100)]
 LOST = [f"lost-{n}" for n in range(10)]
 BLOCKED = "100.80.0.77"
@@ -186,8 +186,10 @@ def upgraded_without_answers(secret=None, has_note=False):
     journals = list(Path().glob("state-*/ledger/store/journal-*" + ("2" if has_note else "[12]")))
     if secret:
         Path("profiles/.authority/ledger.key").write_text(secret)
+    last_commits = {note: note.read_bytes() for note in Path().glob("state-*/ledger/store/last-commit")}
     mesh.init()
     mesh.start(*mesh.gateways())
+    require(until(lambda: all(note.read_bytes() != old for note, old in last_commits.items()), 30), "no later journal has a commit")
     require(until(lambda: all(len(list(one.parent.glob("records-*"))) > 1 for one in journals), 30), "the keys were not archived")
     require(until(lambda: all(map(mesh.local, mesh.gateways())), 30), "the gateways did not start")
     mesh.kill(*mesh.gateways())
