@@ -288,8 +288,8 @@ void Supervisor::divide(OwnLimit& limit, Counts::Part& part, const std::function
     if (limit.whole == 0 || peer.origin != origin_) continue;
     const auto claim =
         peer.report.claims().find(peer.report.claims().contains(limit.key) ? limit.key : limit.former_key);
-    const bool holds =
-        peer.silence && peer.silence->length(now) < limit.outlasts_silence && claim != peer.report.claims().end();
+    const bool holds = peer.silence && peer.silence->length(now) < limit.outlasts_silence &&
+                       claim != peer.report.claims().end();
     const bool has_bequeathed = !peer.is_heard(now) && share_.inherited() > 0;
     siblings.push_back(
         {holds ? &claim->second : nullptr, Instant(Duration(peer.report.loan_since_ns())), has_bequeathed});

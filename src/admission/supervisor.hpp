@@ -97,7 +97,9 @@ class Supervisor {
     [[nodiscard]] bool is_heard(Instant now) const { return silence && silence->length(now) < 1s; }
     [[nodiscard]] bool is_live(Instant now) const { return is_heard(now) && report.home() > 0; }
     /// A detour to a dead host ends in doubt.
-    [[nodiscard]] bool is_fresh(Instant now) const { return silence && silence->length(now) <= 4 * kTickPeriod; }
+    [[nodiscard]] bool is_fresh(Instant now) const {
+      return silence && silence->length(now) <= 4 * kTickPeriod;
+    }
     [[nodiscard]] Detour as_host(NodeId id) const {
       const Load load(report);
       return {id, load.demand, load.capacity() - load.waiting, report.draining()};

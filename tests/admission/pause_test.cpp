@@ -10,8 +10,7 @@ TEST(Supervisors, OfferDetoursAfterTheirOwnPauseUntilTheHostItselfIsSilent) {
   const auto hosts_after = [&](Duration gap) {
     size_t hosts = 0;
     const Supervisor::Orders orders = origins.gateways[0]->supervisor.tick(now += gap);
-    for (const auto& [number, terms] : orders.allowance.services)
-      hosts += terms.detours.size();
+    for (const auto& [number, terms] : orders.allowance.services) hosts += terms.detours.size();
     return hosts;
   };
   EXPECT_GT(hosts_after(800ms), 0U);
