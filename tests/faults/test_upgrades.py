@@ -101,11 +101,22 @@ def steering_of(mesh):
     return steering["mode"], [site["name"] for site in steering["sites"] if site["drained"]]
 
 
+def vouch_for_copies(mesh, version):
+    """From 0.5.0 on, unpacked disks show that they are copies. The ledger then waits for the operator's word."""
+    if version not in VERSIONS[:4]:
+        require(until(lambda: "may be an old copy" in mesh.ctl("ledger status").text, 60), "the copies were trusted")
+        require(until(lambda: mesh.ctl("ledger force-change").code == 0, 60, 1), "the ledger took no word")
+
+
 @pytest.mark.parametrize("version", VERSIONS)
 def test_the_disks_of_a_release_open_whole(version):
     mesh = make_mesh()
     sh(f"tar -xf {RELEASED}/{version}.tar.xz")
-    mesh.up()
+    mesh.init()
+    mesh.router.start()
+    mesh.start(*mesh.nodes())
+    vouch_for_copies(mesh, version)
+    mesh.await_service()
 
     # Up to 0.3.0 these were paid without a credential, and no address was recorded.
     was_anonymous = version in VERSIONS[:3]
@@ -142,6 +153,7 @@ def test_the_attack_reports_request_rules_and_settled_runs_of_a_release_open_who
     assert until(lambda: BLOCKED_PATH in json.dumps(mesh.local("a1", "/v1/request-rules")), 20), "with no controller, it lacks its request rule"
     mesh.router.start()
     mesh.start(*(name for name in mesh.nodes() if name != "a1"))
+    vouch_for_copies(mesh, version)
     mesh.await_service()
     assert mesh.json("attacks 1").items() >= report.items()
     assert mesh.ask(BLOCKED_PATH).label == "403 blocked"
@@ -162,6 +174,7 @@ def test_a_ledger_key_that_is_replaced_in_the_upgrade_waits_for_force(version):
     require(until(lambda: mesh.ask(timeout=2).status == 200, 30), "the service did not start")
     assert {answer.status for answer in mesh.pay(PAID[:8])} == {503}
     assert until(lambda: mesh.ctl("ledger force-keys").code == 0, 20)
+    vouch_for_copies(mesh, version)
     assert until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
