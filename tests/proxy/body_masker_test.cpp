@@ -1,6 +1,7 @@
 // Bodies whose type or coding needs more than a search of their bytes.
 #include "proxy/hiding/body_masker.hpp"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -162,6 +163,119 @@ TEST_F(Bodies, ADownloadThatCanBeResumedKeepsEveryBytesPlace) {
   EXPECT_EQ(download("http://10.0.0.40/"), "https://a/");
 }
 
+TEST_F(Bodies, SoDoesOneWhoseServerDoesNotSayThatItCanBe) {
+  const std::string rows(20'000, '\n');
+  const std::string link = "http://10.0.0.40/";
+  const Field type{"Content-Type", "text/csv"};
+  EXPECT_TRUE(relayed({type, {"Content-Length", "20017"}}, link + rows) == "http://000.0.0.0/" + rows);
+  EXPECT_TRUE(relayed({type}, link + rows) == "http://000.0.0.0/" + rows);
+  EXPECT_TRUE(relayed({type, {"Content-Encoding", "gzip"}, {"Content-Length", "99"}},
+                      coded("gzip", link + rows)) == "http://000.0.0.0/" + rows);
+  EXPECT_EQ(relayed({type}, link, Head::has_left), "http://000.0.0.0/");
+
+  EXPECT_EQ(relayed({type}, link), "https://a/");
+  EXPECT_EQ(relayed({type, {"Content-Encoding", "gzip"}}, coded("gzip", link)), "https://a/");
+  request.method = "POST";
+  EXPECT_TRUE(relayed({type}, link + rows) == "https://a/" + rows);
+}
+
+TEST_F(Bodies, UnderAServersDefaultTypeOnlyJsonAndMarkupChangeTheirLength) {
+  const auto receipt = [](const std::string& address) {
+    return string_field(1, "charged by worker " + address + " at the second try") +
+           string_field(4, std::string(40, 'x'));
+  };
+  for (const std::vector<Field>& fields : std::vector<std::vector<Field>>{
+           {}, {{"Content-Type", "text/html; charset=utf-8"}}, {{"Content-Type", "text/plain"}}}) {
+    EXPECT_EQ(relayed(fields, receipt("10.0.0.40")), receipt("000.0.0.0"));
+    EXPECT_EQ(relayed(fields, R"(s:9:"10.0.0.40";)"), R"(s:9:"000.0.0.0";)");
+    EXPECT_EQ(relayed(fields, R"(["http://10.0.0.40/2"])"), R"(["https://a/2"])");
+    EXPECT_EQ(relayed(fields, "<p>10.0.0.40</p>"), "<p>0.0.0.0</p>");
+  }
+}
+
+TEST_F(Bodies, AByteThatNoTextHasPadsAMaskOrComesTooLate) {
+  request.method = "POST";
+  EXPECT_EQ(of_type("application/json", "10.0.0.40 \x10"), "000.0.0.0 \x10");
+  const proxy::Head answer{.status = 200, .fields = {{"Content-Type", "application/json"}}};
+  BodyMasker masker(hider, viewer, answer);
+  masker.add("10.0.0.40 ", false);
+  EXPECT_EQ(run(masker), Step::needs_input);
+  masker.add("\x10", true);
+  EXPECT_EQ(run(masker), Step::failed);
+}
+
+TEST_F(Bodies, ANestedMessageThatBeginsLikeTextIsReadByItsLaterBytesOrWithheld) {
+  const auto failure = [](const std::string& address, const std::string& next) {
+    const std::string text = "the card network does not answer " + address;
+    return message(string_field(1, "pay_1") + string_field(2, string_field(4, text) + next));
+  };
+  const std::string binary = "0\x05";
+  EXPECT_EQ(of_type("application/grpc", failure("10.0.0.40", binary)), failure("000.0.0.0", binary));
+  EXPECT_EQ(of_type("application/grpc", failure("10.0.0.4", binary)), failure("10.0.0.4", binary));
+  for (const char* address : {"10.0.0.40", "10.0.0.4"})
+    EXPECT_EQ(of_type("application/grpc", failure(address, "0A")), "withheld") << address;
+  EXPECT_EQ(of_type("application/grpc", failure("10.0.0.5", "0A")), failure("10.0.0.5", "0A"));
+}
+
+TEST_F(Bodies, WhatIsCalledProtobufAndIsNoneIsNotEdited) {
+  const auto delimited = [](const std::string& address) {
+    return "k8s\0"s + string_field(1, "at " + address) + "0\x05";
+  };
+  for (const char* address : {"10.0.0.40", "10.0.0.4"})
+    EXPECT_EQ(of_type("application/x-protobuf", delimited(address)), "withheld") << address;
+  EXPECT_EQ(of_type("application/x-protobuf", delimited("10.0.0.5")), delimited("10.0.0.5"));
+  EXPECT_EQ(of_type("application/x-protobuf", "No reply from 10.0.0.40"), "No reply from 000.0.0.0");
+}
+
+TEST_F(Bodies, EveryStringOfMessagePackEndsWhereItsLengthSays) {
+  for (const std::string& start : {"\x93\x01\xc4\x09"s,
+                                   "\x93\xcb?\xb9\x99\x99\x99\x99\x99\x9a\xac"
+                                   "at "s,
+                                   "\x93\x01\xae\x1b[31m"s, "\x92\xc7\x09\x01"s}) {
+    EXPECT_EQ(of_type("application/msgpack", start + "10.0.0.402"), start + "000.0.0.02");
+  }
+  EXPECT_EQ(of_type("application/msgpack",
+                    "\x92\xc4\x08"
+                    "10.0.0.40"),
+            "\x92\xc4\x08"
+            "10.0.0.40");
+}
+
+TEST_F(Bodies, AnEventInUtf8IsNotTakenForZlib) {
+  const proxy::Head answer{.status = 200, .fields = {{"Content-Type", "text/event-stream"}}};
+  BodyMasker masker(hider, viewer, answer);
+  const std::string event = "event: AUTH\r\ndata: Zo\xc3\xab paid 20\r\n\r\n";
+  masker.add(event, false);
+  EXPECT_EQ(run(masker), Step::needs_input);
+  EXPECT_EQ(masker.output(), event);
+}
+
+TEST_F(Bodies, BaseSixtyFourIsReadAcrossTheFoldsOfACalendar) {
+  const auto attached = [](const std::string& bytes, size_t indent) {
+    const std::string line = "ATTACH;X=" + std::string(indent, 'x') + ":" + absl::Base64Escape(bytes);
+    std::string folded = line.substr(0, 75);
+    for (size_t at = 75; at < line.size(); at += 74) folded += "\r\n " + line.substr(at, 74);
+    return folded + "\r\n";
+  };
+  for (size_t indent = 0; indent < 56; ++indent) {
+    const std::string text = "Settlement of the day, by the ledger at 10.0.0.40, with every payout";
+    EXPECT_EQ(of_type("text/calendar", attached(text, indent)), "withheld") << indent;
+    EXPECT_EQ(of_type("text/calendar", attached(coded("gzip", text), indent)), "withheld") << indent;
+    const std::string clean = attached(coded("gzip", "Settlement of the day, with every payout"), indent);
+    EXPECT_EQ(of_type("text/calendar", clean), clean) << indent;
+  }
+}
+
+TEST_F(Bodies, AnAddressIsFoundBehindAnEscapeAndBeforeFurtherFields) {
+  hider = Hider({.known = {*IpAddress::parse("10.0.0.40"), *IpAddress::parse("fd00:12:34::5")}});
+  for (const std::string lead : {"\\U0001f525", "=E2=80=98", "=09"})
+    EXPECT_EQ(of_type("text/csv", lead + "10.0.0.40"), lead + "0.0.0.0");
+  EXPECT_EQ(of_type("text/csv", "a=110.0.0.40"), "a=110.0.0.40");
+  for (const std::string tail : {":6379:failed", ":6379:default", ":6379:decade"})
+    EXPECT_EQ(of_type("text/csv", "fd00:12:34::5" + tail), "::" + tail);
+  EXPECT_EQ(of_type("text/csv", "fd00:12:34::5:6379:fa"), "fd00:12:34::5:6379:fa");
+}
+
 TEST_F(Bodies, FramedJsonKeepsItsLengths) {
   for (const char* type : {"application/connect+json", "application/grpc-web+json"}) {
     EXPECT_EQ(of_type(type, message(R"("http://10.0.0.40/")") + message("{}")),
@@ -213,7 +327,7 @@ TEST_F(Bodies, WhatAStreamCarriesBesidesItsTextIsSearched) {
 
 TEST_F(Bodies, ACharsetAmongTheCodingsDoesNotStopTheSearch) {
   for (const char* codings : {"UTF-8, gzip", "gzip, UTF-8", "text/html, gzip"}) {
-    EXPECT_EQ(in_coding(codings, coded("gzip", "at 10.0.0.40")), "at 0.0.0.0");
+    EXPECT_EQ(in_coding(codings, coded("gzip", "at 10.0.0.40")), "at 000.0.0.0");
     EXPECT_EQ(in_coding(codings, coded("gzip", "clean")), coded("gzip", "clean"));
   }
 }
@@ -277,7 +391,7 @@ TEST_F(Bodies, HidingCanBeTurnedOnAndOffUnderAStream) {
   hider = Hider();
   plain.add("0.40", true);
   run(plain);
-  EXPECT_EQ(plain.output(), "0.0.0.0 10.0.0.40");
+  EXPECT_EQ(plain.output(), "000.0.0.0 10.0.0.40");
 }
 
 }  // namespace

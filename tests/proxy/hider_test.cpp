@@ -38,7 +38,9 @@ class Hiding : public testing::Test {
 
   /// A body whose head has left before its first byte. Nothing if it is cut.
   std::optional<std::string> streamed(std::string_view coding, const std::vector<std::string>& parts) {
-    const Head head{.status = 200, .fields = {{"Content-Encoding", std::string(coding)}}};
+    const Head head{
+        .status = 200,
+        .fields = {{"Content-Encoding", std::string(coding)}, {"Content-Type", "text/event-stream"}}};
     BodyMasker masker(hider, viewer, head);
     masker.commit(false);
     BodyMasker::Step step = BodyMasker::Step::needs_input;

@@ -67,7 +67,7 @@ class Ranges : public WorkerFixture {
 INSTANTIATE_TEST_SUITE_P(, Ranges, testing::Values(false));
 
 TEST_P(Ranges, NoPieceShowsAPartOfAnAddress) {
-  for (const size_t bytes : {0, 20'000, 400'000}) {
+  for (const size_t bytes : {20'000, 400'000}) {
     const std::string around = noise(bytes);
     serve(fmt::format("{0}see http://10.20.1.23/ for more\n{0}", around));
     const std::string whole = get("").body;
@@ -81,10 +81,31 @@ TEST_P(Ranges, NoPieceShowsAPartOfAnAddress) {
   }
 }
 
+TEST_P(Ranges, ASmallBodyThatIsMaskedComesWhole) {
+  serve(R"({"next": "http://10.20.1.23/2"})");
+  for (const char* range : {"", "bytes=0-3", "bytes=18-", "bytes=-9"}) {
+    const Answer answer = get(range);
+    EXPECT_EQ(answer.head.status, 200) << range;
+    EXPECT_EQ(answer.body, R"({"next": "http://pay.example/2"})") << range;
+  }
+  serve("nothing to hide");
+  expect_piece("nothing to hide", 3, 9);
+}
+
 TEST_P(Ranges, AMethodThatWritesGetsNoPiece) {
   serve("10.20.1.23");
-  EXPECT_EQ(get("bytes=0-4", "identity", "POST").body, "0.0.0");
-  EXPECT_EQ(get("bytes=0-4", "identity", "PUT").head.status, 502);
+  for (const char* method : {"POST", "PUT"}) EXPECT_EQ(get("bytes=0-4", "identity", method).head.status, 502);
+}
+
+TEST_P(Ranges, AMethodThatWritesKeepsItsField) {
+  application.handle([](Peer& peer, const Answer& asked) {
+    const std::string* range = asked.head.find("Range");
+    return peer.send(answer_text(200, range == nullptr ? "none" : *range));
+  });
+  for (const char* method : {"POST", "PUT", "PATCH"}) {
+    for (const char* range : {"bytes=2000-3999", "bytes 2000-3999/6000", "bytes=0-1,5-6"})
+      EXPECT_EQ(get(range, "identity", method).body, range) << method;
+  }
 }
 
 TEST_P(Ranges, ACleanCodedBodyComesInAnyPiece) {
@@ -101,7 +122,7 @@ TEST_P(Ranges, ACodedBodyThatNamesAnAddressComesWholeOrNotAtAll) {
   serve(coded("gzip", "at 10.20.1.23"), "Content-Encoding: gzip\r\n");
   const Answer answer = get("bytes=10-", "gzip");
   EXPECT_EQ(answer.head.status, 200);
-  EXPECT_EQ(answer.body, "at 0.0.0.0");
+  EXPECT_EQ(answer.body, "at 0000.0.0.0");
   const std::string bytes = coded("gzip", "at 10.20.1.23\n" + noise(1'000'000));
   serve(bytes, "Content-Encoding: gzip\r\n");
   EXPECT_TRUE(get("bytes=10-99", "gzip").body == "at 0000.0.0.0\n" + noise(1'000'000));
@@ -197,7 +218,7 @@ TEST_P(Ranges, A206ThatIsNoRangeOfBytesIsAWholeBody) {
     always(answer_text(206, coded("gzip", "clean"), fields));
     EXPECT_EQ(get("items=25-49", "gzip").body, coded("gzip", "clean")) << range;
     always(answer_text(206, coded("gzip", "db 10.20.1.23"), fields));
-    EXPECT_EQ(get("items=25-49", "gzip").body, "db 0.0.0.0") << range;
+    EXPECT_EQ(get("items=25-49", "gzip").body, "db 0000.0.0.0") << range;
   }
 }
 

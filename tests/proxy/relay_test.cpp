@@ -254,7 +254,7 @@ TEST_P(Relays, AServiceCanHideMoreOrNothing) {
   changed.mutable_services(0)->add_hidden_addresses("10.9.9.9");
   changed.mutable_services(0)->add_shown_prefixes("10.20.0.0/16");
   reconfigure(changed);
-  EXPECT_EQ(relayed(bytes).body, "10.20.1.23 0.0.0.0");
+  EXPECT_EQ(relayed(bytes).body, "10.20.1.23 00.0.0.0");
   changed.mutable_services(0)->set_hiding_off(true);
   reconfigure(changed);
   EXPECT_EQ(relayed(bytes).body, "10.20.1.23 10.9.9.9");
@@ -281,7 +281,7 @@ TEST_P(Relays, OpenStreamsAreSearchedForTheAddressesOfAReload) {
   auto changed = setup();
   changed.add_hidden_addresses("10.9.9.9");
   reconfigure(changed);
-  ASSERT_EQ(connect().ask(request("GET /")).value().body, "0.0.0.0");
+  ASSERT_EQ(connect().ask(request("GET /")).value().body, "00.0.0.0");
   reloaded.set_value();
   EXPECT_EQ(events.read_answer().value().body, "at 0.0.0.0");
   socket.read_to_end();

@@ -62,7 +62,7 @@ TEST_F(Replays, AreSearchedForThePresentAddresses) {
     store({{"Content-Encoding", coding}, {"Location", "http://10.20.1.23/1"}}, coded(coding, "at 10.20.1.23"),
           {{"Served-By", "10.20.1.23"}});
     const Answer answer = rig.connect().ask(request("*")).value();
-    EXPECT_EQ(answer.body, "at 0.0.0.0");
+    EXPECT_EQ(answer.body, "at 0000.0.0.0");
     EXPECT_EQ(field(answer, "Location"), "http://pay.example/1");
     EXPECT_EQ(field(answer, "Seawall-Replaced"), "true");
     EXPECT_EQ(answer.trailers.at(0).value, "0.0.0.0");
@@ -126,7 +126,7 @@ TEST_F(Replays, OfACutStreamStayAsTheyAreIfAllOfItCanBeRead) {
 TEST_F(Replays, OfAnyLengthAreDecoded) {
   const std::string text(33 << 20, 'z');
   const Answer answer = read_with("", "zstd", coded("zstd", text + " 10.20.1.23"));
-  EXPECT_TRUE(answer.body == text + " 0.0.0.0");
+  EXPECT_TRUE(answer.body == text + " 0000.0.0.0");
   EXPECT_EQ(answer.trailers.at(0).name, "Seawall-Replaced");
 }
 

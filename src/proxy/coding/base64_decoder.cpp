@@ -1,4 +1,6 @@
 // A word of base64 within a text, which may be broken into lines. It cannot be spliced.
+#include <utility>
+
 #include "proxy/coding/base64_letters.hpp"
 #include "proxy/coding/decoder.hpp"
 
@@ -35,14 +37,17 @@ class Base64Decoder final : public Decoder {
   [[nodiscard]] bool is_complete() const override { return has_ended_; }
 
  private:
-  /// False if it is no part of the word. Lines end between groups, and may be indented.
+  /// False if it is no part of the word. Lines end between groups, and may be indented. Within a group, they
+  /// end only at a fold.
   bool take(char character, std::string& text) {
     const size_t place = letters_ % kGroup;
     const std::uint8_t value = value_of(character);
+    if (value == kNoLetter && place > 0) return folded_ < kFold.size() && character == kFold[folded_++];
     if (value == kNoLetter) {
-      is_between_lines_ |= place == 0 && (character == '\n' || character == '\r');
+      is_between_lines_ |= character == '\n' || character == '\r';
       return is_between_lines_ && absl::ascii_isspace(character);
     }
+    if (std::exchange(folded_, 0) % kFold.size() != 0) return false;
     is_between_lines_ = false;
     ++letters_;
     bits_ = bits_ << 6 | value;
@@ -51,6 +56,7 @@ class Base64Decoder final : public Decoder {
   }
 
   size_t letters_ = 0;
+  size_t folded_ = 0;
   std::uint32_t bits_ = 0;
   bool is_between_lines_ = false;
   bool has_ended_ = false;

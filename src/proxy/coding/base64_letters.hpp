@@ -15,6 +15,8 @@ constexpr std::uint8_t kNoLetter = 0xff;
 constexpr size_t kGroup = 4;
 /// Encoders break their lines after 60, 64 or 76 letters.
 constexpr size_t kShortestLine = 60;
+/// iCalendar and vCard put this anywhere in a long line.
+constexpr std::string_view kFold = "\r\n ";
 
 inline constexpr std::array<std::uint8_t, 256> kValues = [] {
   std::array<std::uint8_t, 256> values{};

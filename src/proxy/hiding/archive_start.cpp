@@ -10,6 +10,8 @@
 #include <algorithm>
 #include <array>
 
+#include <boost/locale/utf.hpp>
+
 #include "proxy/coding/base64_letters.hpp"
 
 namespace seawall::proxy {
@@ -139,12 +141,21 @@ std::string_view magic_at(std::string_view bytes, size_t at) {
   }
 }
 
+/// In UTF-8, whose last character may be cut.
+bool begins_text(std::string_view bytes) {
+  namespace utf = boost::locale::utf;
+  for (const auto* at = bytes.begin(); at != bytes.end();) {
+    const utf::code_point code = utf::utf_traits<char>::decode(at, bytes.end());
+    if (code == utf::illegal || (code < 0x80 && !absl::ascii_isprint(code) && !absl::ascii_isspace(code)))
+      return false;
+  }
+  return true;
+}
+
 /// Text may hold its two bytes, as in "x^2", but compressed bytes do not go on as text for long.
 std::optional<ArchiveHeader> read_zlib(std::string_view bytes) {
   constexpr size_t kTellingBytes = 16;
-  const auto is_text = [](char c) { return absl::ascii_isprint(c) || absl::ascii_isspace(c); };
-  if (!std::ranges::all_of(bytes.substr(0, kTellingBytes), is_text))
-    return ArchiveHeader{0, Decoder::of("deflate")};
+  if (!begins_text(bytes.substr(0, kTellingBytes))) return ArchiveHeader{0, Decoder::of("deflate")};
   return bytes.size() < kTellingBytes ? std::nullopt : std::optional(ArchiveHeader{1});
 }
 

@@ -92,7 +92,8 @@ std::vector<Letter> split_words(Text text, size_t from, bool is_midway,
       if (is_midway && offset < kLongestEscape) full_line = 0;
       continue;
     }
-    const bool goes_on = c == '\n' || c == '\r' ? line_letters >= full_line || is_second_half
+    const bool is_fold = text.substr(offset).starts_with(kFold);
+    const bool goes_on = c == '\n' || c == '\r' ? line_letters >= full_line || is_second_half || is_fold
                                                 : line_letters == 0 && absl::ascii_isblank(c);
     line_letters = 0;
     full_line = c == '\t' ? kShortestBehindTabs : kShortestLine;

@@ -40,7 +40,8 @@ BodyMasker::BodyMasker(const Hider& hider, const Viewer& viewer, const Head& hea
       head_(head),
       content_(hider, viewer, head),
       is_part_(is_byte_range(head)),
-      may_splice_(!is_part_) {
+      may_splice_(!is_part_),
+      may_be_resumed_(hider.is_on() && may_be_resumed(viewer.request, head)) {
   if (head.find("Content-Encoding") == nullptr) return;
   const std::vector<std::string_view> codings = codings_of(head);
   is_unread_ = !hider.is_on() && !codings.empty();
@@ -82,7 +83,7 @@ void BodyMasker::restart_search() {
   seams_.clear();
   text_.clear();
   output_.clear();
-  content_ = ContentMasker(hider_, viewer_, head_);
+  content_ = ContentMasker(hider_, viewer_, head_, is_small_);
 }
 
 void BodyMasker::drop_used_input() {
@@ -93,12 +94,14 @@ void BodyMasker::drop_used_input() {
 
 void BodyMasker::add(std::string part, bool is_last) {
   input_bytes_ += part.size();
+  if (may_be_resumed_ && !is_committed_ && !decoder_ && input_bytes_ <= kSmallBodyBytes) original_ += part;
   append(input_, std::move(part));
   has_all_input_ = is_last;
 }
 
 void BodyMasker::commit(bool keeps_length) {
   is_committed_ = true;
+  std::string().swap(original_);
   if (keeps_length) {
     may_splice_ = false;
     content_.fix_length();
@@ -115,7 +118,26 @@ void BodyMasker::describe_changes(Head& head) const {
 
 BodyMasker::Step BodyMasker::step() {
   if ((mode_ == Mode::refusing || (is_unread_ && hider_.is_on())) && !input_.empty()) return Step::failed;
-  if (decoder_) return step_coded();
+  const Step step = decoder_ ? step_coded() : step_plain();
+  if (step != Step::done || !is_padded_needlessly()) return step;
+  search_again_as_small();
+  return Step::went_on;
+}
+
+bool BodyMasker::is_padded_needlessly() const {
+  if (!may_be_resumed_ || is_small_ || is_committed_ || !content_.has_changed()) return false;
+  return is_decoded() ? decoded_text_ <= kSmallBodyBytes
+                      : input_bytes_ <= kSmallBodyBytes && head_.find("Content-Encoding") == nullptr;
+}
+
+void BodyMasker::search_again_as_small() {
+  is_small_ = true;
+  if (is_decoded()) return begin_decoder(Mode::decoding);
+  restart_search();
+  input_ = std::move(original_);
+}
+
+BodyMasker::Step BodyMasker::step_plain() {
   if (!search(input_, has_all_input_)) return Step::failed;
   append(output_, std::exchange(input_, {}));
   if (content_.is_busy()) return Step::went_on;

@@ -63,7 +63,11 @@ class BodyMasker {
     std::unique_ptr<Splice> splice;
   };
 
+  Step step_plain();
   Step step_coded();
+  /// Whether masks have been padded for the sake of ranges, in a body that is too small to need that.
+  [[nodiscard]] bool is_padded_needlessly() const;
+  void search_again_as_small();
   void begin_decoder(Mode mode);
   void restart_search();
   void drop_used_input();
@@ -90,10 +94,13 @@ class BodyMasker {
   bool must_be_text_ = false;       // it may be in a coding that is unknown here
   bool has_found_address_ = false;  // in an aside, or before the search began again
   bool must_decode_ = false;
+  bool may_be_resumed_;
+  bool is_small_ = false;
   bool is_committed_ = false;
   bool has_all_input_ = false;
 
   std::string input_;
+  std::string original_;    // of a plain body, while it may be searched again
   size_t input_bytes_ = 0;  // of the body so far
   size_t input_start_ = 0;  // of input_ within the body
   size_t decoded_input_ = 0;

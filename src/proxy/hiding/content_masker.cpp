@@ -5,6 +5,7 @@
 #include <array>
 
 #include "proxy/coding/decoder.hpp"
+#include "proxy/http/codings.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -19,6 +20,11 @@ bool has_known_flags(char flags) {
 
 bool has_magic(std::string_view bytes) {
   return !first_magic(bytes, false).bytes.empty();
+}
+
+std::string type_of(const Head& answer) {
+  const std::string* field = answer.find("Content-Type");
+  return field == nullptr ? "" : absl::AsciiStrToLower(field->substr(0, field->find_first_of("; \t,")));
 }
 
 bool is_framed(std::string_view type) {
@@ -56,16 +62,16 @@ bool may_have_checksum(std::string_view type) {
   });
 }
 
-/// Whether a client may join it to a range of the same body, and so relies on every byte's place.
-bool may_meet_range(const Head& request, const Head& answer) {
-  if (is_byte_range(answer)) return true;
-  if (answer.status != 200 || request.method != "GET") return false;
-  const std::string* field = answer.find("Content-Length");
-  // Some servers of files give ranges without saying so.
-  const bool is_file = field != nullptr && answer.find("Last-Modified") != nullptr;
-  if (!is_file && !answer.has_item("Accept-Ranges", "bytes")) return false;
-  std::uint64_t length = 0;
-  return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kSmallBodyBytes;
+/// Servers give these to any body, also to one that states the lengths of its parts.
+bool is_default(std::string_view type) {
+  return type.empty() || type == "text/plain" || type == "text/html";
+}
+
+/// JSON or markup. No protocol buffer begins so.
+bool begins_delimited_text(std::string_view bytes) {
+  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+  if (bytes.starts_with(kByteOrderMark)) bytes.remove_prefix(kByteOrderMark.size());
+  return bytes.find_first_of("{[<") == 0;
 }
 
 }  // namespace
@@ -84,20 +90,29 @@ bool begins_midway(const Head& answer) {
   return is_byte_range(answer) && (range == nullptr || !starts_ignoring_case(*range, "bytes 0-"));
 }
 
-ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head)
+// Servers give ranges without saying so.
+bool may_be_resumed(const Head& request, const Head& answer) {
+  if (answer.status != 200 || request.method != "GET") return false;
+  if (const std::string type = type_of(answer); type == "text/event-stream" || is_framed(type)) return false;
+  const std::string* field = answer.find("Content-Length");
+  std::uint64_t length = 0;
+  return field == nullptr || !absl::SimpleAtoi(*field, &length) || length > kSmallBodyBytes ||
+         !codings_of(answer).empty();
+}
+
+ContentMasker::ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head, bool is_small)
     : hider_(&hider),
       viewer_(&viewer),
       archives_(hider, viewer),
       text_(hider, viewer),
       was_on_(hider.is_on()) {
-  if (may_meet_range(viewer.request, head)) fix_length();
-  const std::string* field = head.find("Content-Type");
-  const std::string type =
-      field == nullptr ? "" : absl::AsciiStrToLower(field->substr(0, field->find_first_of("; \t,")));
+  has_fixed_length_ = is_byte_range(head) || (!is_small && may_be_resumed(viewer.request, head));
+  const std::string type = type_of(head);
   const Format format = format_of(type);
-  text_.options = {.keeps_length = has_fixed_length_ || (field != nullptr && format != Format::text),
+  text_.options = {.keeps_length = has_fixed_length_ || (!type.empty() && format != Format::text),
                    .format = format,
                    .may_have_checksum = format == Format::unknown && may_have_checksum(type)};
+  has_default_type_ = is_default(type);
   is_framed_ = is_framed(type) && !begins_midway(head);
   if (!is_framed_) return;
   is_in_base64_ = type.starts_with("application/grpc-web-text");
@@ -112,6 +127,7 @@ void ContentMasker::fix_length() {
 }
 
 bool ContentMasker::mask(std::string& part, bool is_last) {
+  if (!part.empty() && std::exchange(has_default_type_, false) && !begins_delimited_text(part)) fix_length();
   if (!is_within_message()) text_.options.has_checksum = archives_.has_checksum();
   return search(part, is_last) && !text_.is_spoiled();
 }

@@ -1,5 +1,6 @@
 // Masks the origins' addresses in a body that has no coding, or no longer has one, as its type demands. Only
-// text may change its length. The messages of gRPC and Connect are searched one by one.
+// text in which nothing can depend on offsets may change its length. The messages of gRPC and Connect are
+// searched one by one.
 #pragma once
 
 #include "proxy/hiding/archive_search.hpp"
@@ -9,7 +10,7 @@
 
 namespace seawall::proxy {
 
-/// Up to this size a download keeps its links working, and not its length. Its ranges are cut from the whole.
+/// Up to this size a download keeps its links working, and not its length. If it changes, it has no ranges.
 constexpr std::uint64_t kSmallBodyBytes = 16384;
 
 /// A 206 may as well be a page of a list, or a batch's partial success. Those are whole bodies.
@@ -17,9 +18,12 @@ bool is_byte_range(const Head& answer);
 /// Whether the answer is a range that may lack its body's start.
 bool begins_midway(const Head& answer);
 
+/// Whether a client may join it to a range of the same body, unless that turns out to be small.
+bool may_be_resumed(const Head& request, const Head& answer);
+
 class ContentMasker {
  public:
-  ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head);
+  ContentMasker(const Hider& hider, const Viewer& viewer, const Head& head, bool is_small = false);
 
   /// As TextMasker::mask. False if the part cannot be searched, or an address cannot be taken out of it.
   bool mask(std::string& part, bool is_last);
@@ -66,6 +70,7 @@ class ContentMasker {
   ArchiveSearch archives_;
   TextMasker text_;
   bool was_on_;
+  bool has_default_type_ = false;  // until its first byte has been seen
   bool has_fixed_length_ = false;
   bool is_framed_ = false;
   bool is_in_base64_ = false;

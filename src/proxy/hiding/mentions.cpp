@@ -144,9 +144,12 @@ std::optional<Mention> read_ipv6(Text before, Text from, char mark, Wanted is_wa
     const Text word = Text(plain).substr(0, plain.find_first_not_of("0123456789.", dot));
     if (const auto mention = read(word.substr(0, word.find_last_not_of('.') + 1))) return mention;
   }
-  // The last group may be a port, or the colon that ends a phrase, and both may be there.
+  // The last group may be a port. Behind it may be the colon that ends a phrase, or the start of a word.
   Text word = Text(plain).substr(0, dot);
-  for (int attempts = word.ends_with(':') ? 3 : 2; attempts > 0;
+  const Text behind = from.substr(ends[word.size()]);
+  const bool ends_in_no_group = word.ends_with(':') || (!behind.empty() && absl::ascii_isalpha(behind[0])) ||
+                                word.size() - word.rfind(':') > 5;
+  for (int attempts = ends_in_no_group ? 3 : 2; attempts > 0;
        --attempts, word = word.substr(0, word.rfind(':'))) {
     if (const auto mention = read(word)) return mention;
   }
@@ -175,9 +178,12 @@ std::optional<Mention> read_at(Text text, size_t anchor, bool with_ipv6, Wanted 
     for (size_t taken = 1; taken <= std::min(size, longest); ++taken) {
       const size_t start = anchor + 1 - taken;
       // An IPv6 group is full at four digits, so a word such as "node" may run into it.
-      if (taken < size && taken < 4 && !ends_in_escape(text.substr(0, start))) continue;
-      const auto mention = is_ipv6 ? read_ipv6(text.substr(0, start), text.substr(start), mark, is_wanted)
-                                   : read(read_quad, start);
+      const Text before = text.substr(0, start);
+      // Quoted-printable's escape counts only before digits that cannot all be one group.
+      const bool is_quoted = size > longest && last_bytes(before, 3).starts_with('=');
+      if (taken < size && taken < 4 && !is_quoted && !ends_in_escape(before)) continue;
+      const auto mention =
+          is_ipv6 ? read_ipv6(before, text.substr(start), mark, is_wanted) : read(read_quad, start);
       if (mention) return mention;
     }
     return std::nullopt;

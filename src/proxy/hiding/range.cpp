@@ -76,7 +76,7 @@ Range::Range(Head& request, const Hider& hider, const Viewer& viewer, FarRanges&
   const auto count = std::ranges::count_if(request.fields, asks_for_bytes);
   if (!is_searched_ || count == 0) return;
   allows_range_ = false;
-  if (request.method != "GET" && request.method != "POST") return;  // the field may say where to write
+  if (request.method != "GET") return;  // the field may say where to write
   own_fields_ = request.fields;
   constexpr std::string_view kUnit = "bytes=";
   std::string& value = std::ranges::find_if(request.fields, asks_for_bytes)->value;
@@ -87,9 +87,7 @@ Range::Range(Head& request, const Hider& hider, const Viewer& viewer, FarRanges&
   }
   // Only this form suits every server. Some refuse an end or a suffix that reaches past the body.
   value = "bytes=0-";
-  if (asked_->first.value_or(kMaxOffset) <= kFarBytes || request.method != "GET" ||
-      !viewer.request_body.empty())
-    return;
+  if (asked_->first.value_or(kMaxOffset) <= kFarBytes || !viewer.request_body.empty()) return;
   file_ = far_ranges.file_for(hider, viewer);
   ask_for_clean_piece();
 }
@@ -215,7 +213,7 @@ bool Range::on_unknown_unit(Head& answer, std::string_view field) const {
 
 // Some servers answer so to a range that covers the body, and would have sent the client's own.
 void Range::on_whole_body(const Head& answer, std::uint64_t length) {
-  if (!asked_ || length == 0 || request_.method != "GET" || !answer.has_item("Accept-Ranges", "bytes") ||
+  if (!asked_ || length == 0 || !answer.has_item("Accept-Ranges", "bytes") ||
       !can_be_joined(request_, answer))
     return;
   sent_bytes_ = length;
@@ -281,6 +279,8 @@ void Range::cut(std::string& part) {
 }
 
 void Range::cut(Answer& answer, bool is_all) {
+  // Its masks may have had other lengths when the client got the rest.
+  if (is_all && is_whole_ && total_ <= kSmallBodyBytes && answer.head.find(kReplacedField) != nullptr) return;
   if (is_all && is_whole_) total_ = *sent_bytes_ = answer.body.size();
   describe(answer.head);
   cut(answer.body);

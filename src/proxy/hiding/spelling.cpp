@@ -96,10 +96,11 @@ bool drop_mark(Text& text, char mark) {
 }
 
 bool ends_in_escape(Text text) {
-  static constexpr std::array<std::pair<Text, size_t>, 11> kLeads = {{{"%", 2},
+  static constexpr std::array<std::pair<Text, size_t>, 12> kLeads = {{{"%", 2},
                                                                       {"%25", 2},
                                                                       {"\\x", 2},
                                                                       {"\\u", 4},
+                                                                      {"\\U", 8},
                                                                       {"\\n", 0},
                                                                       {"\\r", 0},
                                                                       {"\\t", 0},
@@ -107,7 +108,7 @@ bool ends_in_escape(Text text) {
                                                                       {"\\1", 2},
                                                                       {"\\2", 2},
                                                                       {"\\3", 2}}};
-  const size_t digits = final_run_length(last_bytes(text, 4), absl::ascii_isxdigit);
+  const size_t digits = final_run_length(last_bytes(text, 8), absl::ascii_isxdigit);
   return std::ranges::any_of(kLeads, [&](const auto& lead) {
     return digits >= lead.second && text.substr(0, text.size() - lead.second).ends_with(lead.first);
   });

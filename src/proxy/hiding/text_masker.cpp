@@ -47,6 +47,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
     if (edit.offset < copied) continue;
     masked.append(part, copied, edit.offset - copied).append(edit.text);
     copied = edit.offset + edit.length;
+    has_moved_bytes_ |= edit.text.size() != edit.length;
     ++edits_;
   }
   is_spoiled_ |= may_be_damaged(is_last);
@@ -57,11 +58,13 @@ void TextMasker::mask(std::string& part, bool is_last) {
   part.replace(0, copied, masked);
   start_ = is_last ? 0 : start_ + cut - context_bytes_;
   std::erase_if(edges_, [&](const Edge& edge) { return is_last || edge.offset <= start_; });
+  if (protobuf_) protobuf_->forget_ties_up_to(start_);
   if (!is_last) return;
   earlier_edits_ = edits_;
-  is_ambiguous_ = is_stretched_ = false;
+  is_ambiguous_ = is_stretched_ = has_moved_bytes_ = false;
   first_binary_ = UINT64_MAX;
   protobuf_.reset();
+  message_pack_.reset();
 }
 
 void TextMasker::mask(std::vector<Field>& fields) {
@@ -72,10 +75,15 @@ void TextMasker::mask(std::vector<Field>& fields) {
 }
 
 void TextMasker::survey(std::string_view part) {
-  if ((options.may_have_checksum || (!options.keeps_length && !options.is_field)) &&
+  const bool may_move_bytes = has_moved_bytes_ || (!options.keeps_length && !options.is_field);
+  if ((options.may_have_checksum || options.format == Format::protobuf || may_move_bytes) &&
       first_binary_ == UINT64_MAX) {
     if (const size_t at = find_binary(part); at != std::string_view::npos)
       first_binary_ = start_ + carried_.size() + at;
+  }
+  if (options.format == Format::message_pack) {
+    if (!message_pack_) message_pack_.emplace();
+    message_pack_->read(part, edges_);
   }
   if (options.format != Format::protobuf && options.format != Format::unknown) return;
   if (!protobuf_) protobuf_.emplace(options.format == Format::protobuf);
@@ -91,7 +99,7 @@ std::vector<Edge> TextMasker::find_edges(std::string_view text) {
   std::vector<Edge> edges = edges_;
   // In a protocol buffer, the last byte of a number would often pass for a length.
   const std::uint64_t protobuf_end = std::max(start_, protobuf_ ? protobuf_->plausible_bytes() : 0);
-  if (options.format != Format::text && protobuf_end - start_ < text.size()) {
+  if (options.format != Format::text && !is_walked() && protobuf_end - start_ < text.size()) {
     find_prefixed_strings(text, start_, options.format, edges);
     const auto is_within = [&](const Edge& edge) { return edge.offset < protobuf_end; };
     edges.erase(std::remove_if(edges.begin() + std::ssize(edges_), edges.end(), is_within), edges.end());
@@ -109,7 +117,7 @@ std::vector<Edge> TextMasker::find_edges(std::string_view text) {
 
 std::vector<TextMasker::Find> TextMasker::find_narrow(std::string_view text, bool is_last) {
   const std::vector<Edge> edges = find_edges(text);
-  const bool is_declared = declares_lengths(options.format);
+  const bool is_declared = declares_lengths(options.format) && !is_walked();
   std::vector<Find> mentions;
   const auto in_word = [](char c) { return absl::ascii_isalnum(c) || c == '.' || c == '-' || c == ':'; };
   size_t from = 0;
@@ -149,6 +157,8 @@ std::vector<TextMasker::Find> TextMasker::find_narrow(std::string_view text, boo
             mention.offset + mention.length == string.size() && !is_harmless(mention) && !spares(mention);
     }
   }
+  if (options.format == Format::protobuf && !is_ambiguous_) is_ambiguous_ = has_address_beside_digit(text);
+  add_ties(text, is_last, mentions);
   if (!is_divided) return mentions;
 
   // A mistaken edge must let no address through. A true one parts no more than a tag or a length from it.
@@ -180,16 +190,65 @@ std::vector<TextMasker::Find> TextMasker::find_narrow(std::string_view text, boo
   return mentions;
 }
 
+void TextMasker::add_ties(std::string_view text, bool is_last, std::vector<Find>& finds) {
+  if (!protobuf_ || (options.format != Format::protobuf && first_binary_ == UINT64_MAX)) return;
+  const size_t found = finds.size();
+  for (const std::uint64_t tie : protobuf_->ties(is_last)) {
+    const size_t at = tie - start_;
+    if (tie <= start_ || at >= text.size() || !absl::ascii_isxdigit(text[at - 1]) ||
+        !absl::ascii_isxdigit(text[at]))
+      continue;
+    const size_t first = at - std::min(at, kContextBytes);
+    std::vector<Mention> differing;
+    for (const auto& [from, to] : {std::pair(first, at), std::pair(at, at + kContextBytes)}) {
+      for (Mention mention : hider_->find(text.substr(from, to - from), *viewer_, guesses_)) {
+        mention.offset += from;
+        if (mention.offset == at || mention.offset + mention.length == at) differing.push_back(mention);
+      }
+    }
+    for (const auto& [mention, is_ambiguous] : std::span(finds).first(found)) {
+      const size_t end = mention.offset + mention.length;
+      std::erase_if(differing, [&](const Mention& other) {
+        return other.offset == mention.offset && other.length == mention.length;
+      });
+      if (mention.offset < at && at < end && (at == mention.offset + 1 || at + 2 >= end))
+        differing.push_back(mention);
+    }
+    for (const Mention& mention : differing) finds.push_back({mention, true});
+  }
+}
+
+bool TextMasker::has_address_beside_digit(std::string_view text) {
+  if (first_binary_ == UINT64_MAX) return false;
+  constexpr size_t kLongestQuad = 17;  // with a digit at either end
+  const auto in_quad = [](char c) { return absl::ascii_isdigit(c) || c == '.'; };
+  for (size_t dot = text.find('.'), end = 0; dot != std::string_view::npos; dot = text.find('.', end)) {
+    const size_t begin = dot - final_run_length(last_bytes(text.substr(0, dot), kLongestQuad), in_quad);
+    end = dot + run_length(text.substr(dot), in_quad);
+    const std::string_view run = text.substr(begin, end - begin);
+    if (run.size() > kLongestQuad + 1 || std::ranges::count(run, '.') < 3) continue;
+    for (size_t front = 0; front <= 1; ++front) {
+      for (size_t back = 1 - front; back <= 2 && front + back < run.size(); ++back) {
+        const auto address = IpAddress::parse(run.substr(front, run.size() - front - back));
+        if (address && hider_->hides(*address) && !is_loopback(*address)) return true;
+      }
+    }
+  }
+  return false;
+}
+
 bool TextMasker::is_unknown_binary() const {
   return options.may_have_checksum && first_binary_ != UINT64_MAX && !is_wide_;
 }
 
 bool TextMasker::may_be_damaged(bool is_last) const {
   const bool is_edited = edits_ > earlier_edits_;
-  if (is_edited && options.has_checksum) return true;
+  if ((is_edited && options.has_checksum) || (has_moved_bytes_ && first_binary_ != UINT64_MAX)) return true;
   const bool is_protobuf =
       protobuf_ && (is_last ? protobuf_->is_whole() : protobuf_->plausible_bytes() == UINT64_MAX);
-  return !is_protobuf && (is_ambiguous_ || (is_edited && is_unknown_binary()));
+  const bool is_unread =
+      is_unknown_binary() || (options.format == Format::protobuf && first_binary_ != UINT64_MAX);
+  return !is_protobuf && (is_ambiguous_ || (is_edited && is_unread));
 }
 
 bool TextMasker::spares(const Mention& mention) const {
@@ -203,7 +262,7 @@ std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size
     if (mention.offset < from || spares(mention)) continue;
     if (is_ambiguous) {
       edits.push_back({.offset = mention.offset, .spoils = true});
-    } else if (options.keeps_length || first_binary_ <= start_ + mention.offset + mention.length) {
+    } else if (options.keeps_length || first_binary_ != UINT64_MAX) {
       edits.push_back({mention.offset, mention.length, padded_mask(mention)});
     } else {
       edits.push_back(point_url(text, from, mention)

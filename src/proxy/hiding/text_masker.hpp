@@ -3,6 +3,7 @@
 #pragma once
 
 #include "proxy/hiding/hider.hpp"
+#include "proxy/hiding/message_pack_edges.hpp"
 #include "proxy/hiding/protobuf_edges.hpp"
 
 namespace seawall::proxy {
@@ -16,7 +17,7 @@ class TextMasker {
  public:
   struct Options {
     /// Masks are padded to the length of what they cover, and URLs are not pointed at the service. That also
-    /// holds in UTF-16, and behind a byte that no text has.
+    /// holds in UTF-16, and beside a byte that no text has. One that comes too late for that spoils the text.
     bool keeps_length = false;
     Format format = Format::text;  ///< Change it only between texts.
     /// Servers name themselves in fields, so there a name such as web-10-1-2-3 is taken for a host's.
@@ -59,6 +60,11 @@ class TextMasker {
   std::vector<Edge> find_edges(std::string_view text);
   /// Within strings, where the format has any. They may overlap, and are in no order.
   std::vector<Find> find_narrow(std::string_view text, bool is_last);
+  /// Adds a find for each tie on which it depends whether, or where, an address stands.
+  void add_ties(std::string_view text, bool is_last, std::vector<Find>& finds);
+  /// Whether an address would stand there if a digit beside it were a tag or a length.
+  bool has_address_beside_digit(std::string_view text);
+  [[nodiscard]] bool is_walked() const { return message_pack_ && message_pack_->is_plausible(); }
   [[nodiscard]] bool is_unknown_binary() const;
   [[nodiscard]] bool may_be_damaged(bool is_last) const;
   [[nodiscard]] bool spares(const Mention& mention) const;
@@ -77,8 +83,10 @@ class TextMasker {
   std::uint64_t first_binary_ = UINT64_MAX;
   std::vector<Edge> edges_;
   std::optional<ProtobufEdges> protobuf_;
+  std::optional<MessagePackEdges> message_pack_;
   size_t edits_ = 0;
   size_t earlier_edits_ = 0;  // in the texts before this one
+  bool has_moved_bytes_ = false;
   bool is_wide_ = false;
   bool is_stretched_ = false;  // by UTF-16 and base64 together, in which an address takes many bytes
   bool is_ambiguous_ = false;  // something reads both as an address and as its neighbour
