@@ -45,11 +45,11 @@ NGINX
 
 choose_by_name() {
   wait_until "the shop answers" shop
-  [[ $(shop) == "first at 0.0.0.0" ]]
+  [[ $(shop) == "first at 000.0.0.0" ]]
   [[ $(fetch --cacert "$scratch/payments.pem" "$url") == paid* ]]
   refused 421 fetch --cacert "$scratch/payments.pem" --header 'Host: shop.example.com' "$url"
   name_the_shop 10.0.0.42
-  wait_until "the shop has moved" eval 'shop | grep -x "second at 0.0.0.0, after 0.0.0.0"'
+  wait_until "the shop has moved" eval 'shop | grep -x "second at 000.0.0.0, after 000.0.0.0"'
 }
 
 pass_through() {

@@ -79,7 +79,7 @@ def test_a_gateway_hides_the_public_address_from_which_another_reaches_the_appli
         sh(f"ip address add 192.0.2.{last}/24 dev back", host)
     Application("app-a", "192.0.2.40", 8080, "a", mesh.receipts).handle = lambda request: request.answer(200, b"192.0.2.21 192.0.2.22")
     mesh.up()
-    assert until(lambda: {mesh.ask(method="GET").body for _ in range(10)} == {b"0.0.0.0 0.0.0.0"}, 10)
+    assert until(lambda: {mesh.ask(method="GET").body for _ in range(10)} == {b"0000.0.0.0 0000.0.0.0"}, 10)
 
 
 def test_init_refuses_a_public_application_unless_that_address_is_waived():
@@ -119,4 +119,4 @@ def test_the_public_addresses_of_a_host_are_hidden_if_an_application_shares_it(p
     sh("ip address add 192.0.2.77/32 dev back; ip address add 2001:db8:77::7/128 dev back", "a1")
     page = b"192.0.2.77 2001:db8:77::7 192.0.2.78"
     Application(host, address, 8080, "a", mesh.receipts).handle = lambda request: request.answer(200, page)
-    assert mesh.up().ask(method="GET").body == (page if place == "apart" else b"0.0.0.0 :: 192.0.2.78")
+    assert mesh.up().ask(method="GET").body == (page if place == "apart" else b"0000.0.0.0 000000000000:: 192.0.2.78")

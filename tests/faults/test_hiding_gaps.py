@@ -160,10 +160,10 @@ def test_a_lists_page_is_not_cut_as_bytes():
     assert (answer.status, answer.headers["Content-Range"], answer.body) == (206, "0-24/319", page)
 
 
-def test_a_small_masked_body_fits_a_later_range():
+def test_a_small_masked_body_comes_whole_in_place_of_a_range():
     mesh, _ = mesh_that_serves(lambda address: b"see http://" + address + b":8080/next for the rest")
     whole, rest = (mesh.ask("/", method="GET", headers=headers) for headers in ({}, {"Range": "bytes=30-"}))
-    assert (rest.status, rest.body) == (206, whole.body[30:])
+    assert (rest.status, rest.body) == (200, whole.body)
 
 
 def test_an_address_cannot_be_read_in_ranges():
@@ -278,7 +278,7 @@ def test_a_detoured_answer_hides_what_only_its_home_knows_yet():
     require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 10), "a1 did not notice")
     answers = [client.ask(key="pay") for _ in range(2)]
     require([answer.label for answer in answers] == ["200", "200 replay"] and mesh.receipts[-1].origin == "b", "there was no detour")
-    assert [answer.body for answer in answers] == [b"db 0.0.0.0"] * 2
+    assert [answer.body for answer in answers] == [b"db 00.0.0.0"] * 2
 
 
 def test_a_gateway_serves_on_while_the_kernel_is_slow_to_list_its_addresses():

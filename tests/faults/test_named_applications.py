@@ -48,7 +48,7 @@ def test_an_address_that_a_name_has_lost_stays_hidden():
     point_name_at(OTHER)
     answer = require(until(lambda: b"data:" in (body := mesh.ask(method="GET").body) and body, 20), "the name was not followed")
     moved.set()
-    assert b"from 0.0.0.0 and 0.0.0.0\n" in answer
+    assert b"from 000.0.0.0 and 0000.0.0.0\n" in answer
     assert b"from 0.0.0.0 and 0.0.0.0\n" in stream.recv(4096)
 
 
@@ -81,7 +81,7 @@ def test_a_names_public_address_gets_requests_only_while_it_is_listed():
         return mesh.ask(method="GET", timeout=3).body
     point_name_at(public, OTHER)
     require(until(lambda: body().startswith(b"beside"), 20), "the name was not followed")
-    assert {body() for _ in range(20)} == {b"beside 0.0.0.0"}
+    assert {body() for _ in range(20)} == {b"beside 0000.0.0.0"}
     waiver = f'public_applications = ["{public}"]'
     assert waiver in mesh.log("a1") and waiver in mesh.on("a1", "check").text
 
@@ -109,4 +109,4 @@ def test_a_name_server_that_hangs_holds_up_no_other_part_of_a_reload():
     mesh.extra = f'[gateway]\nhidden_addresses = ["{OTHER}"]\n'
     mesh.init()
     mesh.reload("a1")
-    assert until(lambda: mesh.ask(method="GET").body == b"at 0.0.0.0", 5)
+    assert until(lambda: mesh.ask(method="GET").body == b"at 0000.0.0.0", 5)

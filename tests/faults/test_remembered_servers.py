@@ -37,12 +37,12 @@ def test_a_gateway_that_restarts_without_dns_serves_on_and_hides_a_former_server
     add_server(mesh, OTHER).handle = saying(f"cannot reach {mesh.address['app-a']}")
     mesh.up()
     names.zone["a.internal"] = [OTHER]
-    require(until(lambda: mesh.ask().body == b"cannot reach 0.0.0.0", 20), "the name was not followed")
+    require(until(lambda: mesh.ask().body == b"cannot reach 000.0.0.0", 20), "the name was not followed")
     names.failing = {socket.AF_INET, socket.AF_INET6}
     require(until(lambda: names.failures, 20), "the name was not looked up again")
     restart(mesh, how)
     answer = until(lambda: (answer := mesh.ask(timeout=2)).status == 200 and answer, 20)
-    assert answer and answer.body == b"cannot reach 0.0.0.0"
+    assert answer and answer.body == b"cannot reach 000.0.0.0"
 
 
 def test_a_restart_keeps_websockets_to_named_servers_even_to_one_that_has_left():
@@ -63,7 +63,7 @@ def test_a_server_is_hidden_by_an_origin_that_cannot_resolve_its_name():
     name_applications(mesh)
     client = mesh.up().client_of("a1")
     mesh.handle_with(saying(f"charged by {mesh.address['app-b']}"))
-    assert client.ask(method="GET").body == b"charged by 0.0.0.0"
+    assert client.ask(method="GET").body == b"charged by 000.0.0.0"
 
 
 def test_a_new_gateway_serves_only_once_it_has_looked_up_other_origins_names():
@@ -79,7 +79,7 @@ def test_a_new_gateway_serves_only_once_it_has_looked_up_other_origins_names():
     names.delay = 15
     mesh.start("a1")
     answer = require(until(lambda: (answer := mesh.ask(timeout=1)).status == 200 and answer, 60), "a1 never served")
-    assert answer.body == b"charged by 0.0.0.0"
+    assert answer.body == b"charged by 000.0.0.0"
 
 
 @pytest.mark.parametrize("zone", [{}, {"a.internal": ["198.51.100.40"]}], ids=["deleted", "public"])
