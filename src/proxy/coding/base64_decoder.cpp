@@ -42,7 +42,7 @@ class Base64Decoder final : public Decoder {
   bool take(char character, std::string& text) {
     const size_t place = letters_ % kGroup;
     const std::uint8_t value = value_of(character);
-    if (value == kNoLetter && place > 0) return folded_ < kFold.size() && character == kFold[folded_++];
+    if (value == kNoLetter && place > 0) return kFold.substr(folded_++).starts_with(character);
     if (value == kNoLetter) {
       is_between_lines_ |= character == '\n' || character == '\r';
       return is_between_lines_ && absl::ascii_isspace(character);
