@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from rig.cores import Cores, generator_cores
+from rig.cores import Cores, cores_for
 from rig.mesh import Mesh
 from rig.open_bug import Record
 from rig.shell import SetUpFailed, run, sh
@@ -18,17 +18,19 @@ def pytest_generate_tests(metafunc):
         metafunc.parametrize("tcp_kind", ["fast", "kernel"], indirect=True)
 
 
-def cores_to_generate(item):
+def cores_needed(item):
     fixtures = [definitions[-1].func for definitions in item._fixtureinfo.name2fixturedefs.values()]
     parameters = filter(callable, item.callspec.params.values()) if hasattr(item, "callspec") else []
-    return generator_cores([item.function, *fixtures, *parameters])
+    cores = cores_for([item.function, *fixtures, *parameters])
+    if cores <= 2 and item.get_closest_marker("sleeps"):
+        return 1
+    return max(cores, 2) if item.get_closest_marker("several_shards") or item.get_closest_marker("slow") else cores
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     for item in items:
-        if cores := cores_to_generate(item):
-            item.add_marker("load" if cores == 1 else "heavy_load")
+        item.add_marker(f"cores_{cores_needed(item)}")
 
 
 @pytest.fixture(autouse=True)
@@ -42,7 +44,7 @@ def tcp_kind(request):
 
 
 def pytest_runtest_setup(item):
-    Cores.for_generators = cores_to_generate(item)
+    Cores.needed = max(cores_needed(item), 2)
     Record.is_marked = bool(item.get_closest_marker("open_bug"))
 
 

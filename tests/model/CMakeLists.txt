@@ -1,1 +1,1 @@
-seawall_tests(model_tests model)
+seawall_tests(model_tests SLOW model)

@@ -1,2 +1,2 @@
-seawall_tests(store_tests store)
+seawall_tests(store_tests SLOW store)
 seawall_model_test(resume 900)
