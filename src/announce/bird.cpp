@@ -15,6 +15,7 @@
 #include <sstream>
 #include <thread>
 
+#include "announce/bird_config.hpp"
 #include "announce/interfaces.hpp"
 #include "base/error.hpp"
 
@@ -26,9 +27,29 @@ constexpr Duration kRetryPause = 2s;
 constexpr timeval kReplyTimeout = {.tv_sec = 2};
 constexpr sockaddr_un kControlSocket = {.sun_family = AF_UNIX, .sun_path = "bird.ctl"};
 
+/// Without it, BIRD takes the BFD ports on every address, from any other daemon of the host.
+constexpr std::string_view kStrictBfd = "protocol bfd { strict bind; }\n";
+
 // Not write_file(): a withdrawal must not wait for a disk.
-void write_config(const std::string& config) {
-  if (!(std::ofstream(kConfigFile) << config << std::flush)) throw Error("cannot write {}", kConfigFile);
+void write_at_once(const char* file, std::string_view text) {
+  if (!(std::ofstream(file) << text << std::flush)) throw Error("cannot write {}", file);
+}
+
+/// Older versions of BIRD refuse the option.
+bool knows_strict_bfd() {
+  constexpr const char* kTrialFile = "trial.conf";
+  static const bool knows = [] {
+    write_at_once(kTrialFile, fmt::format("router id 1;\n{}", kStrictBfd));
+    return run({.arguments = {"bird", "-p", "-c", kTrialFile}}).exit_code == 0;
+  }();
+  return knows;
+}
+
+// The keeper chooses, and not the daemon, since a change of that option ends the sessions of a running BIRD.
+void write_config(std::string config) {
+  if (const size_t at = config.find(kBfdProtocol); at != std::string::npos && knows_strict_bfd())
+    config.replace(at, kBfdProtocol.size(), kStrictBfd);
+  write_at_once(kConfigFile, config);
 }
 
 Process start(const std::string& config) {

@@ -126,6 +126,14 @@ std::string unicast_channel(const config::Neighbour& session, Families family, c
                      filter);
 }
 
+/// Neighbours see it, so it is never an address that the site shares with a gateway or a controller.
+IpAddress router_id(const config::MeshConfig& mesh, const config::Machine& site) {
+  const bool is_hidden = std::ranges::any_of(mesh.members(), [&](const config::Member* member) {
+    return member->role != config::Role::site && member->address == site.address;
+  });
+  return site.address.is_v4() && !is_hidden ? site.address : IpAddress::from_v4(site.id.value);
+}
+
 // Graceful restart is off because a neighbour must drop our routes as soon as a session ends.
 constexpr std::string_view kSession = R"(
 protocol bgp {name} {{
@@ -178,13 +186,12 @@ std::vector<Protocol> protocols_for(const config::Neighbour& neighbour, Families
 std::string bird_config(const config::MeshConfig& mesh, const config::Machine& site,
                         const Passwords& passwords, const Announcements& announcements,
                         const FiltersByNeighbour& filters, const Abilities& abilities) {
-  const IpAddress router_id = site.address.is_v4() ? site.address : IpAddress::from_v4(site.id.value);
   std::string text = fmt::format(
       "# Written by Seawall, and replaced at every change.\n"
       "router id {};\nlog stderr {{ warning, error, remote, auth, fatal, bug }};\nprotocol device {{}}\n",
-      router_id.to_string());
+      router_id(mesh, site).to_string());
   if (std::ranges::any_of(site.neighbours, [](const auto& neighbour) { return neighbour.bgp.bfd; })) {
-    text += "protocol bfd {}\n";
+    text += kBfdProtocol;
   }
   const Families announced = families_of(mesh.prefixes);
   for (const Families family : kFamilies) {

@@ -10,6 +10,9 @@
 
 namespace seawall::announce {
 
+/// In the config of a site that uses BFD. The keeper adds the options that its BIRD knows.
+constexpr std::string_view kBfdProtocol = "protocol bfd {}\n";
+
 /// TCP-MD5 passwords, by neighbour name.
 using Passwords = std::map<std::string, std::string>;
 

@@ -50,6 +50,17 @@ table inet seawall {{
 }}
 )";
 
+// No router passes on a TTL of 255, so any other is forged (RFC 5881). BIRD would log each, and miss the real
+// ones meanwhile. Unlike the filter, this chain also sees a packet that came in fragments.
+constexpr std::string_view kBfdScript = R"(table inet seawall {
+  chain arriving {
+    type filter hook input priority 0;
+    udp dport 3784 ip ttl != 255 counter drop
+    udp dport 3784 ip6 hoplimit != 255 counter drop
+  }
+}
+)";
+
 std::string quote(const std::string& interface) {
   if (interface.find_first_of("\"*\\") != std::string::npos)
     throw Error("nftables cannot name the interface {}; rename it", interface);
@@ -133,6 +144,8 @@ BackhaulRules make_rules(const Backhaul& backhaul) {
       elements += element("local", address, " . " + quote(name));
   }
   rules.script = fmt::format(kScript, is_public ? "" : "oifname @backhaul ") + elements;
+  if (std::ranges::any_of(backhaul.site.neighbours, [](const auto& neighbour) { return neighbour.bgp.bfd; }))
+    rules.script += kBfdScript;
   rules.elements = std::move(elements);
   return rules;
 }

@@ -6,6 +6,8 @@
 //   do;
 //   - a route other than the default, unless it leads to an uplink;
 //   - a route to that one address.
+//
+// They also keep forged BFD packets from BIRD.
 #pragma once
 
 #include <set>
