@@ -6,15 +6,24 @@
 namespace seawall::rules {
 namespace {
 
-/// SYNs, bare ACKs and requests as ordinary clients send them, by flags and length.
+/// SYNs, bare ACKs, FINs and requests as ordinary clients send them in both families, by flags and length. A
+/// full segment is as long as the tunnel allows, unless its path is narrower or has raised the MSS.
 constexpr std::array<std::pair<std::uint8_t, std::uint16_t>, kUsualShapes> kShapes = {{
     {0x02, 52},
     {0x02, 60},
     {0x02, 64},
+    {0x02, 72},
+    {0x02, 80},
     {0x10, 40},
     {0x10, 52},
+    {0x10, 60},
+    {0x10, 72},
+    {0x10, 1280},
+    {0x10, kFullPacketBytes},
     {0x10, 1400},
     {0x10, 1500},
+    {0x11, 40},
+    {0x11, 52},
     {0x18, 80},
     {0x18, 120},
     {0x18, 200},
@@ -23,6 +32,7 @@ constexpr std::array<std::pair<std::uint8_t, std::uint16_t>, kUsualShapes> kShap
     {0x18, 600},
     {0x18, 900},
     {0x18, 1200},
+    {0x18, kFullPacketBytes},
     {0x18, 1500},
 }};
 

@@ -19,9 +19,11 @@ struct LiveClient {
   double connections = 0;  ///< How many it stands for.
 };
 
+/// The length of every full segment, which follows from the MSS that sites announce.
+constexpr std::uint16_t kFullPacketBytes = 1380;
 constexpr size_t kUsualTtls = 50;
 constexpr size_t kUsualPorts = 16;
-constexpr size_t kUsualShapes = 16;
+constexpr size_t kUsualShapes = 25;
 /// Which of the packets that clients usually send do not get through, by TTL, source port and shape. The
 /// sample has only addresses.
 using Stopped = std::array<std::array<std::bitset<kUsualShapes>, kUsualPorts>, kUsualTtls>;

@@ -1,9 +1,12 @@
 #include "site/carrier.hpp"
 
 #include "base/error.hpp"
+#include "rules/live_clients.hpp"
 
 namespace seawall::site {
 namespace {
+
+static_assert(rules::kFullPacketBytes == flows::kMaxPacketBytes);
 
 steering::Received received_on(const filter::LinkCounters& link) {
   // Not closed_port, since the rules leave a service's port open at every address of its prefix.

@@ -137,6 +137,16 @@ TEST_F(BookTest, CuttingOffManyLiveClientsMustBeForced) {
   EXPECT_THAT(change("a", "0.0.0.0/0").refusal, Optional(HasSubstr("every source")));
 }
 
+TEST_F(BookTest, TheGuardKnowsTheLengthsOfFullSegmentsAndOfBothFamilies) {
+  world.clients = std::make_shared<LiveClients>(
+      std::vector<LiveClient>{{IpAddress::from_v4(0x0a000001), 1000}}, std::vector<std::uint16_t>{443});
+  world.max_cut_off_share = 0.1;
+  for (const std::string conditions :
+       {"length 1300-1390", "length 1380", "length 1280", "length 72", "flags syn length 80", "flags fin"})
+    EXPECT_TRUE(change("a", "0.0.0.0/0 " + conditions).refusal) << conditions;
+  EXPECT_FALSE(change("a", "0.0.0.0/0 length 1024").refusal);
+}
+
 TEST_F(BookTest, TheGuardKnowsWhatPortsTtlsAndLengthsClientsUse) {
   std::vector<LiveClient> sample(100);
   for (std::uint32_t i = 0; i < 100; ++i) sample[i] = {IpAddress::from_v4(0x0a000000 + i), 10};
