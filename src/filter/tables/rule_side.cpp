@@ -167,6 +167,7 @@ std::optional<uint64_t> RuleSide::with_detail(uint64_t entry, const rules::Rule&
     totals_.first_free_detail = detail(number).next;
   }
   ++totals_.details;
+  if (rule.action == rules::Action::limit) new_limits_.push_back(number);
   Detail& added = edit_detail(number) = detail_for(rule);
   added.next = previous == 0 ? detail_of(entry) : detail(previous).next;
   return relink(entry, previous, number);
@@ -296,6 +297,13 @@ void RuleSide::copy_from(RuleSide& other) {
   totals_ = other.totals_;
   retired_counts_.emplace();
   changes_.emplace();
+  new_limits_.clear();
+}
+
+void RuleSide::clear_new_meters() {
+  constexpr uint32_t kPerLine = std::size(Line{}.words);
+  for (const uint32_t number : std::exchange(new_limits_, {}))
+    store(memory_.line(geometry().rule_meters.first + number / kPerLine)->words[number % kPerLine], 0);
 }
 
 std::optional<std::vector<uint64_t>> RuleSide::take_retired_counts() {

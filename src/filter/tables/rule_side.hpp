@@ -36,6 +36,8 @@ class RuleSide {
   /// The count_key() of each count rule that was removed since the last call. Nothing if the side was
   /// cleared.
   std::optional<std::vector<uint64_t>> take_retired_counts();
+  /// Frees the meters of the limit rules that were put since copy_from(), of the debts of earlier rules.
+  void clear_new_meters();
   /// The changes since the last call, in order. Nothing if the side was cleared, or they are very many.
   std::optional<std::vector<PrefixChange>> take_changes();
 
@@ -122,6 +124,7 @@ class RuleSide {
   rules::Capacity capacity_;
   mutable Journal journal_;
   Totals totals_;
+  std::vector<uint32_t> new_limits_;  // by their details' numbers
   std::optional<std::vector<uint64_t>> retired_counts_{std::in_place};
   std::optional<std::vector<PrefixChange>> changes_{std::in_place};
 };

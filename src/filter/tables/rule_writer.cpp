@@ -75,6 +75,7 @@ void RuleWriter::commit(rules::Version version) {
   std::atomic_ref word(memory_.state().rules);
   word.exchange(commits << RulesWord::kCommitsShift | next.seal());
   version_ = version;
+  next.clear_new_meters();
   forget_counts(next.take_retired_counts());
   // A packet that is still reading the atlas or the previous side notices the commit, and looks again.
   if (atlas_.follow(next, next.take_changes())) word.fetch_or(RulesWord::kAtlasIsCurrent);
