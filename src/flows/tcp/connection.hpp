@@ -86,6 +86,7 @@ class TcpConnection {
   bool is_deferred_ = false;
   bool wants_socket_ = false;
   bool awaits_room_ = false;
+  bool owes_fin_ = false;  // it found neither room nor a socket
   bool resets_on_close_ = false;
   int socket_ = -1;  // the user owns it
 };

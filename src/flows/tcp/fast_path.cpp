@@ -171,12 +171,24 @@ void FastPath::send(ByteView bytes, Instant now, Output output) {
 bool FastPath::finish(Instant now, Output output) {
   if (room() == 0) return has_finished();
   if (unacknowledged_.empty()) timer_started_ = now;
-  emit(0, 0, now, [output](packet::TcpPacket last) {
+  emit_fin(now, output);
+  fin_ = Fin::sent;
+  return true;
+}
+
+void FastPath::repeat_fin_if_due(Instant now, Output output) {
+  if (!unacknowledged_.empty() || !has_lost_fin(now)) return;
+  timer_started_ = now;
+  if (timeout() < kLongestTimeout) ++backoff_;
+  emit_fin(now, output);
+}
+
+void FastPath::emit_fin(Instant now, Output output) {
+  emit(0, 0, now, [this, output](packet::TcpPacket last) {
+    last.sequence = sent();
     last.flags |= packet::kFin;
     output(last);
   });
-  fin_ = Fin::sent;
-  return true;
 }
 
 bool FastPath::has_lingered(Instant now) const {

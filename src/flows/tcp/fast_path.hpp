@@ -1,5 +1,5 @@
 // TCP for a connection on which little goes wrong: segments come in order, and what is sent fits an initial
-// window. It repairs a loss only by its timer, and sends its FIN only once. For anything more it says so, and
+// window. It repairs a loss only by its timer. For anything more it says so, and
 // its owner hands the connection to the kernel. It has no socket or clock.
 #pragma once
 
@@ -48,6 +48,8 @@ class FastPath {
   }
   /// If the retransmission timer has run out, sends the oldest segment again and backs off.
   void retransmit_if_due(Instant now, Output output);
+  /// The same for a FIN that is all that remains.
+  void repeat_fin_if_due(Instant now, Output output);
   /// Sends all that is unacknowledged again, for a client that can hear and cannot be heard.
   void retransmit_all(Instant now, Output output);
   /// For while a writer waits for room, since the segment that opens the window may be lost (RFC
@@ -76,6 +78,7 @@ class FastPath {
   [[nodiscard]] packet::TcpPacket header(std::uint8_t flags) const;
   [[nodiscard]] Duration timeout() const;
   void note_round_trip(Duration taken);
+  void emit_fin(Instant now, Output output);
   void resend(int segments, Instant now, Output output);
   void emit(size_t offset, size_t size, Instant now, Output output);
   [[nodiscard]] std::uint32_t timestamp(Instant now) const;

@@ -189,7 +189,8 @@ void HybridTcp::acknowledge(TcpConnection& connection, Instant now) {
 }
 
 void HybridTcp::finish(TcpConnection& connection, Instant now) {
-  connection.fast_.finish(now, output_at(now)) ? watch(connection) : hand_over(connection, now);
+  connection.owes_fin_ = !connection.fast_.finish(now, output_at(now));
+  connection.owes_fin_ ? hand_over(connection, now) : watch(connection);
 }
 
 void HybridTcp::close(TcpConnection& connection) {
@@ -238,7 +239,7 @@ void HybridTcp::hand_over(TcpConnection& connection, Instant now) {
   ++sockets_;
   ++handovers_;
   connection.socket_ = socket.get();
-  connection.awaits_room_ = false;
+  connection.awaits_room_ = connection.owes_fin_ = false;
   note_heard(connection, now);
   connection.user_->on_socket(std::move(socket));
 }
@@ -291,7 +292,9 @@ void HybridTcp::tick(Instant now) {
     fast.retransmit_if_due(now, output_at(now));
     if (connection.wants_socket_ || has_lost_fin || fast.is_hopeless()) hand_over(connection, now);
     if (connection.is_in_kernel()) continue;
-    if (connection.awaits_room_) fast.probe_window_if_due(now, output_at(now));
+    fast.repeat_fin_if_due(now, output_at(now));
+    if (connection.owes_fin_) connection.owes_fin_ = !fast.finish(now, output_at(now));
+    if (connection.awaits_room_ || connection.owes_fin_) fast.probe_window_if_due(now, output_at(now));
     fast.acknowledge(now, output_at(now));
     if (fast.is_at_rest() && !connection.wants_socket_) connection.hook_.unlink();
   }
