@@ -9,6 +9,10 @@ inline bool is_between(std::uint32_t number, std::uint32_t first, std::uint32_t 
   return number - first <= last - first;
 }
 
+inline bool is_near(std::uint32_t number, std::uint32_t mark, std::uint32_t distance) {
+  return is_between(number, mark - distance, mark + distance);
+}
+
 inline bool is_after(std::uint32_t number, std::uint32_t mark) {
   return static_cast<std::int32_t>(number - mark) > 0;
 }

@@ -99,14 +99,20 @@ void ReplySender::send(ByteView ip, flows::Link link) {
   if (!parsed) return;
   const packet::Address& client = parsed->ip.destination;
   const announce::Families family = client.is_v4() ? announce::kIpv4 : announce::kIpv6;
+  const ReturnPaths::Path* proposed = paths_.note_reply(ip);
   if (link < neighbours_.size() && (neighbours_[link].carried & family) != 0) {
     const Neighbour& neighbour = neighbours_[link];
+    if (proposed != nullptr) return send_by(*proposed, ip);
     if (const ReturnPaths::Path* path = paths_.find(client, link)) return send_by(*path, ip);
     if (neighbour.is_next_hop(family) && paths_.latest(link) == nullptr) return send_to_speaker(link, ip);
   }
   if (std::exchange(took_shared_, *turn_) != *turn_) take_shared_routers();
   link = default_link(family);
-  const ReturnPaths::Path* path = paths_.find(client, link);
+  // Any router of a transit reaches the client, whose own may have been replaced since it last spoke.
+  const Neighbour& neighbour = neighbours_[link];
+  const bool any_will_do = neighbour.is_transit && !neighbour.is_route_server &&
+                           (paths_.latest(link) != nullptr || neighbour.is_next_hop(family));
+  const ReturnPaths::Path* path = any_will_do ? nullptr : paths_.find(client, link);
   if (path == nullptr) path = paths_.latest(link);
   path != nullptr ? send_by(*path, ip) : send_to_speaker(link, ip);
 }

@@ -297,6 +297,30 @@ TEST_F(HybridTcps, GoOnWithoutTheKernelWhileItHasNoSocketToGive) {
   EXPECT_TRUE(ends(made.server.socket));
 }
 
+TEST_F(HybridTcps, FindAWaitingClientThoughItsSiteWritesToARouterThatHasGone) {
+  const Call made = call();
+  advance(1s);
+  const std::uint64_t heard = sites[0]->logic.counts().forwarded;
+  delays = [&](const PaperMesh::Letter& letter) {
+    return letter.topic == mesh::Topic::tunnel && letter.to == sites[0]->mesh.self() &&
+           sites[0]->logic.counts().forwarded == heard;
+  };
+  say(made.server.socket, "answer");
+  advance(30s);
+  EXPECT_GT(sites[0]->logic.counts().forwarded, heard);
+}
+
+TEST_F(HybridTcps, RepeatALostFinWithoutASocket) {
+  restart_with(0);
+  Call made = call();
+  delivers = [left = 3](ByteView ip) mutable {
+    return (segment_of(ip).flags & packet::kFin) == 0 || left-- <= 0;
+  };
+  made.server.socket.shutdown();
+  EXPECT_TRUE(ends(made.client));
+  EXPECT_TRUE(carries(made.client, made.server.socket, "still read"));
+}
+
 class PausedReaders : public HybridTcps {
  protected:
   /// One piece at a time, until the client has no room. Returns what was written.
@@ -357,6 +381,16 @@ TEST_F(PausedReaders, GetTheRestWithoutASocketThoughTheirWindowUpdateIsLost) {
   settle();
   route = [](const auto&) { return 1; };
   EXPECT_TRUE(arrives(made.server.socket, made.client, "rest"));
+}
+
+TEST_F(PausedReaders, GetAFinThatWaitedForTheirWindowWithoutASocket) {
+  restart_with(0);
+  outside.set("ipv4/tcp_rmem", "4096 32768 32768");
+  Call made = call();
+  const std::string written = fill(made, 4000);
+  made.server.socket.shutdown();
+  ASSERT_TRUE(reads(made, written));
+  EXPECT_TRUE(ends(made.client));
 }
 
 /// The same seeded conversation, over a path that loses, repeats and delays packets, once on each kind of

@@ -18,6 +18,8 @@ constexpr Duration kNudgeInPeaceAfter = 4s;
 constexpr Duration kSlowProbePeriod = 4 * StallWatch::kVisitPeriod;
 /// For a link whose losses may all be one client's.
 constexpr Duration kProbePeriodOnALossyLink = 2s;
+/// After a silence of this length, some probes go through other sites.
+constexpr Duration kOwnSiteAlone = 4s;
 /// With less than this unacknowledged, the congestion window holds nothing back.
 constexpr std::uint32_t kLeastWindow = 4 * 1024;
 /// For so long after trouble on any way, every flow is probed in turn.
@@ -316,6 +318,13 @@ void StallWatch::count_lost_probe(FlowState& state, Instant now) {
   if (!has_vanished(state, now)) note_loss(state);
 }
 
+// A site whose router was replaced learns of the new one only from a client's packet.
+WayIn StallWatch::other_way_out(const FlowState& state, Instant now) const {
+  if (silence_of(state, now) < kOwnSiteAlone || sound_sites_.empty()) return {state.way.site};
+  // Hashed, since the count between two probes of a flow may be a multiple of the sites.
+  return {sound_sites_[packet::stir(counts_.probes) % sound_sites_.size()]};
+}
+
 void StallWatch::probe(const packet::Flow& flow, FlowState& state, Instant now) {
   --budget_;
   ++counts_.probes;
@@ -325,7 +334,7 @@ void StallWatch::probe(const packet::Flow& flow, FlowState& state, Instant now) 
   // way.
   state.probed_by_any_link = silence_of(state, now) >= kAnswerTime && !state.probed_by_any_link;
   state.unanswered_since = state.unanswered_since.value_or(now);
-  router_.reply({state.way.site, state.probed_by_any_link ? kAnyLink : state.way.link},
+  router_.reply(state.probed_by_any_link ? other_way_out(state, now) : state.way,
                 probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()));
 }
 

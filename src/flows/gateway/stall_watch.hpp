@@ -104,6 +104,7 @@ class StallWatch {
   [[nodiscard]] double fullest_budget() const;
   [[nodiscard]] bool is_cut_off(const FlowState& state, Instant now) const;
   [[nodiscard]] WayIn any_way_out(const FlowState& state) const;
+  [[nodiscard]] WayIn other_way_out(const FlowState& state, Instant now) const;
   void enqueue(const packet::Flow& flow, FlowState& state, Instant now);
   void begin_visits(const packet::Flow& flow, FlowState& state, Instant since);
   void look_at_sites(Instant now);
