@@ -64,6 +64,7 @@ class Transport final : Lane::Control {
   void note_hello_source(SessionId session, const IpAddress& source);
   bool receive_date(const Flight& date, const Route& route);
   bool is_replayed(const Flight& hello, const Route& route);
+  [[nodiscard]] bool is_from_a_double(const Flight& hello, const Route& route) const;
   Attempt* accept(const Flight& hello, Instant now);
   void confirm(ByteView packet, Instant now);
   void install(std::unique_ptr<Session> session, Instant now);

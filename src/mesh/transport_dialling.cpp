@@ -136,11 +136,21 @@ bool Transport::is_replayed(const Flight& hello, const Route& route) {
   return source != member->address && (first == hello_sources_.end() || first->second != source);
 }
 
+// A profile that is started on a second host by mistake must not take the sessions of the node that answers
+// at its address.
+bool Transport::is_from_a_double(const Flight& hello, const Route& route) const {
+  const Session* held = find_session({hello.header.from});
+  return held != nullptr && held->peer.role != Role::site && held->peer.reachable &&
+         held->peer.run.value != hello.header.run && route.via == kDirect &&
+         route.endpoint.address != listening_endpoint(held->peer.id).address;
+}
+
 bool Transport::receive_flight(const Route& route, ByteView packet, Instant now) {
   const auto flight = Flight::verify(packet, profile_.knock_key);
   if (!flight || flight->header.to != self_.value) return false;
   if (flight->header.flight == wire::kDateFlight) return receive_date(*flight, route);
   if (flight->header.flight == 1 && is_replayed(*flight, route)) return false;
+  if (flight->header.flight == 1 && is_from_a_double(*flight, route)) return false;
   if (!dialect_.overlaps(flight->header.dialect)) {
     decline(route, flight->header, now);
     return true;

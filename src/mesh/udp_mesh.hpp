@@ -7,6 +7,9 @@
 
 namespace seawall::mesh {
 
+/// `configured`, if this host has its address. Otherwise a NAT in front may hold that, as with a cloud's
+/// public address, and the result stands for all of the host's own.
+Endpoint endpoint_to_bind(const Endpoint& configured);
 Endpoint local_endpoint(const identity::Profile& profile);
 
 class UdpMesh final : public Lanes {

@@ -149,7 +149,8 @@ class Node::Parts {
     listen_on_loopback();
     add_need(fmt::format("its port {} on loopback", loopback_port(profile)), [this] { return !lacks_port_; });
     server.listen_on_socket(directories.runtime / kApiSocket);
-    if (role == Role::controller) server.listen_with_tls({self().address, profile.mesh.ports.api}, profile);
+    if (role == Role::controller)
+      server.listen_with_tls(mesh::endpoint_to_bind({self().address, profile.mesh.ports.api}), profile);
   }
 
   [[nodiscard]] std::vector<std::string> unmet_needs() const {
@@ -362,6 +363,10 @@ std::uint64_t Node::authority() const {
 
 const identity::Profile& Node::profile() const {
   return parts_->profile;
+}
+
+bool Node::loses_long_packets(config::NodeId gateway) const {
+  return parts_->path_probe.loses_long_packets(gateway);
 }
 
 http::Json Node::status() const {

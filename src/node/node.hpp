@@ -60,6 +60,8 @@ class Node {
 
   /// {"version", "config", "knock_key_tag", "uptime_s", "lacks", and each section}
   [[nodiscard]] http::Json status() const;
+  /// Whether this site's path to that gateway does.
+  [[nodiscard]] bool loses_long_packets(config::NodeId gateway) const;
   /// Adds a small section to the status that goes to the controllers every second.
   void add_status(const std::string& section, std::function<http::Json()> describe);
   void add_metrics(std::function<void(Metrics&)> collect);

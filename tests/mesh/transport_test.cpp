@@ -227,6 +227,25 @@ TEST_F(TransportTest, AStrangerWhoReplaysAHelloGetsNoAnswer) {
   EXPECT_EQ(answered, std::vector{site});
 }
 
+TEST_F(TransportTest, AProfileThatIsStartedOnASecondHostDoesNotTakeTheNodesSession) {
+  const auto [dialler, listener] = std::minmax<std::string>(
+      {"gateway-0", "gateway-1"},
+      [](const auto& one, const auto& other) { return config::node_id(one) < config::node_id(other); });
+  network.run_for(2s);
+  ASSERT_TRUE(network[listener].find_peer(config::node_id(dialler))->reachable);
+  std::vector<Bytes> hellos;
+  Transport second(
+      identity::Profile::load(network.files.directories(dialler).config), {},
+      {.transmit = [&](const Endpoint&, ByteView sent) { hellos.emplace_back(sent.begin(), sent.end()); },
+       .request_poll = [] {}});
+  second.poll(network.now);
+  ASSERT_FALSE(hellos.empty());
+  // The network throws at an answer, which would be for an unknown address.
+  for (const Bytes& hello : hellos)
+    EXPECT_NO_THROW(
+        network[listener].receive(Endpoint::parse("192.0.2.66:7400").value(), hello, network.now));
+}
+
 TEST_F(TransportTest, AfterARestartARecordedHelloGetsNoAnswerAndASiteBehindANatDoes) {
   const auto start = [&](const std::string& name, const auto& transmit) {
     return Transport(identity::Profile::load(network.files.directories(name).config), {},
