@@ -12,7 +12,7 @@ Setup make_setup(const config::MeshConfig& mesh) {
   const auto protect = [&](const IpAddress& address) {
     setup.own_addresses.emplace_back(address, address.bit_count());
   };
-  for (const config::Member* member : mesh.members()) protect(member->address);
+  // Not the nodes' own addresses: a site that answered only those of a blocked network would give them away.
   for (const config::Gateway* gateway : mesh.gateways()) setup.gateways.push_back(gateway->id);
   for (const config::Service& service : mesh.services) setup.service_ports.push_back(service.endpoint.port);
   for (const config::Machine* machine : mesh.machines()) {
