@@ -144,6 +144,10 @@ void Dataplane::remove_flow(const packet::Flow& flow) {
   parts_->tables.remove_flow(flow);
 }
 
+void Dataplane::set_window(const packet::Flow& flow, std::uint32_t sequence, std::uint32_t acknowledgement) {
+  parts_->tables.set_window(flow, sequence, acknowledgement, Clock::now());
+}
+
 size_t Dataplane::set_gone_flows(size_t count) {
   const std::scoped_lock lock(parts_->flows_mutex);
   parts_->gone_flows = std::min<size_t>({count, parts_->flow_limit, parts_->tables.flow_count()});

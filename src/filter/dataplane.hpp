@@ -109,6 +109,9 @@ class Dataplane {
   /// is not to a service.
   bool add_flow(const packet::Flow& flow);
   void remove_flow(const packet::Flow& flow);
+  /// For a second or two, the flow's segments that are far from these numbers are dropped, but for a few, and
+  /// use up none of its limits. Any thread may call it.
+  void set_window(const packet::Flow& flow, std::uint32_t sequence, std::uint32_t acknowledgement);
   /// Up to `filter.flows` flows of gateways that are gone have room of their own. Returns how many do not.
   size_t set_gone_flows(size_t count);
   /// The other flows as a share of `filter.flows`. The table has room for a sixteenth more.

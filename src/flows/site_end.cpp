@@ -30,8 +30,10 @@ void SiteEnd::collect(node::Metrics& metrics) const {
                                      {"provisional", logic_.flows().provisional_count()}}) {
     metrics.gauge("site_flows", "Connections that the site can recognise.", count, {{"state", state}});
   }
-  for (const auto& [outcome, count] :
-       {std::pair{"forwarded", counts.forwarded}, {"reset", counts.reset}, {"unowned", counts.unowned}}) {
+  for (const auto& [outcome, count] : {std::pair{"forwarded", counts.forwarded},
+                                       {"reset", counts.reset},
+                                       {"unowned", counts.unowned},
+                                       {"throttled", counts.throttled}}) {
     metrics.counter("site_client_packets_total", "Packets that passed the filter.", count,
                     {{"outcome", outcome}});
   }

@@ -62,6 +62,7 @@ struct Frame {
     dead_end,  ///< To a gateway, with no packet, twice a second: a reply for this link may not get out.
     short_of_cpu,  ///< To a gateway, with no packet, while it lasts: spare the sender probes and nudges.
     exit,          ///< To a gateway, twice a second: an Exit, with an ExitBody in place of a packet.
+    throttle,  ///< To a site: the headers of a reply, whose flow gets a flood of junk. Older sites ignore it.
   };
   static constexpr size_t kHeaderBytes = 2;
 
@@ -74,7 +75,7 @@ static_assert(Frame::kHeaderBytes + kMaxPacketBytes <= mesh::kMaxDatagramBytes);
 inline std::optional<Frame> parse_frame(ByteView payload) {
   if (payload.size() < Frame::kHeaderBytes) return std::nullopt;
   const auto kind = static_cast<Frame::Kind>(payload[0]);
-  if (kind > Frame::Kind::exit) return std::nullopt;
+  if (kind > Frame::Kind::throttle) return std::nullopt;
   return Frame{kind, payload[1], payload.subspan(Frame::kHeaderBytes)};
 }
 

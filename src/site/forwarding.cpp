@@ -3,7 +3,7 @@
 namespace seawall::site {
 
 Forwarding::Forwarding(node::Node& node, filter::Dataplane& dataplane, flows::ArrivalHandler on_arrival)
-    : mesh_(node.mesh()), config_(node.config()), dataplane_(dataplane) {
+    : node_(node), mesh_(node.mesh()), config_(node.config()), dataplane_(dataplane) {
   node.lanes().set_packet_lanes(dataplane.queue_count());
   tunnels_.emplace(node.loop(), node.mesh(), node.config(), static_cast<Edge&>(*this), std::move(on_arrival));
   const config::Machine& site = *node.config().find_machine(node.self().id);

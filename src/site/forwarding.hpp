@@ -16,6 +16,9 @@ class Forwarding final : flows::Edge {
  private:
   bool add_flow(const packet::Flow& flow) override { return dataplane_.add_flow(flow); }
   void remove_flow(const packet::Flow& flow) override { dataplane_.remove_flow(flow); }
+  void set_window(const packet::Flow& flow, flows::Position position) override {
+    dataplane_.set_window(flow, position.received, position.sent);
+  }
   size_t set_gone_flows(size_t count) override { return dataplane_.set_gone_flows(count); }
   [[nodiscard]] double flow_fullness() const override { return dataplane_.flow_fullness(); }
   void set_keys(filter::GatewaySlot slot, const filter::CookieKeys& keys,
@@ -26,8 +29,12 @@ class Forwarding final : flows::Edge {
   void reset_recent(mesh::RunId run) override;
   [[nodiscard]] std::vector<flows::Link> dead_ends() const override;
   [[nodiscard]] std::vector<flows::Exit> exits() const override;
+  [[nodiscard]] bool loses_long_packets(flows::NodeId gateway) const override {
+    return node_.loses_long_packets(gateway);
+  }
   [[nodiscard]] bool has_next_hop(flows::Link link, announce::Families family) const;
 
+  const node::Node& node_;
   const mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
   filter::Dataplane& dataplane_;

@@ -230,6 +230,26 @@ TEST_F(Limits, ForgedSegmentsDoNotUseUpAClientsShare) {
   for (int i = 0; i < 150; ++i) ASSERT_EQ(rig.verdict(segment(kFlow)), Verdict::established);
 }
 
+TEST_F(Limits, ForgedSegmentsOutsideAFlowsWindowUseUpNothingOfIts) {
+  for (const Flow& flow : {kFlow, kFlow6}) {
+    rig.tables().add_flow(flow);
+    TcpPacket forged = segment(flow);
+    int passed = 0;
+    for (int round = 0; round < 300; ++round) {
+      rig.tables().set_window(flow, kIsn, 12345, rig.now);
+      passed += passed_in(10ms, [&] {
+        forged.sequence = kIsn + (round % 2 == 0 ? 1U << 27 : 0);
+        forged.acknowledgement = 12345 - (round % 2 == 0 ? 0 : 1U << 27);
+        return forged;
+      });
+      ASSERT_EQ(rig.verdict(segment(flow)), Verdict::established);
+    }
+    EXPECT_THAT(passed, AllOf(Ge(25), Le(35)));
+    rig.now += 3s;
+    EXPECT_GE(passed_in(10ms, [&] { return forged; }), 100) << "a window lapses";
+  }
+}
+
 TEST_F(Limits, OneFlowIsHeldToItsRate) {
   rig.tables().add_flow(kFlow);
   EXPECT_NEAR(passed_in(3s, [] { return segment(kFlow); }), 200 * 4, 2);
@@ -260,6 +280,25 @@ TEST_F(Limits, AnAllowedSourceIsExemptButCannotBeReflectedAt) {
 TEST_F(Limits, ALimitRuleCoversAllItsSourcesTogether) {
   rig.apply({rule_on("100.64.0.0/10", rules::Action::limit, {}, 1000)});
   EXPECT_NEAR(passed_in(2s, [&] { return forged_syn(0x64400000 + random.below(1 << 22)); }), 2100, 2);
+}
+
+TEST_F(Limits, ANewOrRaisedLimitRuleInheritsNoDebt) {
+  const auto use_up = [&](std::string_view source, uint32_t address) {
+    rig.apply({rule_on(source, rules::Action::limit, {}, 1)});
+    EXPECT_EQ(rig.verdict(forged_syn(address)), Verdict::syn_answered);
+    EXPECT_EQ(rig.verdict(forged_syn(address)), Verdict::rule_limit);
+  };
+  use_up("11.0.1.1", 0x0b000101);
+  rig.apply({rule_on("11.0.1.1", rules::Action::limit, {}, 1000)});
+  EXPECT_EQ(rig.verdict(forged_syn(0x0b000101)), Verdict::syn_answered);
+
+  use_up("11.0.2.2", 0x0b000202);
+  rig.apply({rule_on("11.0.9.9", rules::Action::drop)});
+  EXPECT_EQ(rig.verdict(forged_syn(0x0b000202)), Verdict::rule_limit) << "other changes forgive nothing";
+  rules::Change removal = rule_on("11.0.2.2", rules::Action::limit, {}, 1);
+  removal.remove = true;
+  rig.apply({removal, rule_on("11.0.3.3", rules::Action::limit, {}, 10)});
+  EXPECT_EQ(rig.verdict(forged_syn(0x0b000303)), Verdict::syn_answered);
 }
 
 TEST_F(Limits, EachOfFourMachinesPassesAQuarterOfItsSitesLimits) {

@@ -127,6 +127,27 @@ TEST_P(Verdicts, TheHostKeepsItsOwnTrafficEvenWithNoDaemonAndEveryoneBlocked) {
   });
 }
 
+TEST_P(Verdicts, AWindowKeepsOutOnlyItsOwnFlowsFarSegments) {
+  const auto drops_of = [&](const Flow& flow, uint32_t distance, const Flow& flooded) {
+    rig.tables().add_flow(flow);
+    TcpPacket tcp = segment(flow);
+    tcp.sequence += distance;
+    int drops = 0;
+    for (int i = 0; i < 100; ++i) {
+      rig.tables().set_window(flooded, kIsn, tcp.acknowledgement, rig.now = Clock::now());
+      drops += rig.verdict(tcp) == Verdict::flow_limit ? 1 : 0;
+    }
+    return drops;
+  };
+  for (const Flow& flow : {kFlow, kFlow6}) {
+    Flow beside = flow;
+    ++beside.client_port;
+    EXPECT_GT(drops_of(flow, 1U << 30, flow), 0);
+    EXPECT_EQ(drops_of(flow, -(1U << 24), flow), 0);
+    EXPECT_EQ(drops_of(beside, 1U << 30, flow), 0);
+  }
+}
+
 TEST_P(Verdicts, AWithdrawnSiteWithoutALeaseTakesNoNewClient) {
   rig.tables().serve_until(Instant::max(), rig.now - 1s);
   expect({{"SYN", framed(syn()), Verdict::no_lease}, {"final ACK", framed(final_ack()), Verdict::handshake}});

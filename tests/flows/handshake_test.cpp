@@ -203,6 +203,24 @@ TEST_P(ReusedPorts, AreNotTakenFromALivingConnectionByAGuessedCookie) {
 
 INSTANTIATE_TEST_SUITE_P(AtGateway, ReusedPorts, testing::Values(0, 1));
 
+TEST_F(Handshakes, OnReusedPortsGetThroughWhileSilentOnesHaveTakenAllTheRoom) {
+  config.gateway.max_connections = 8;
+  Call old = call(0, 40000);
+  advance(1s);
+  vanish(old.client);
+  route = [](const TcpPacket& segment) {
+    const bool answers_a_probe = segment.source_port != 40000 && segment.options.sack.front().end != 0;
+    return answers_a_probe ? std::nullopt : std::optional(0);
+  };
+  const std::array silent = {dial(40001), dial(40002), dial(40003)};
+  ASSERT_EQ(gateways[0]->logic.connections().silent_count(), 2);
+
+  const UniqueFd fresh = dial(40000);
+  say(fresh, "?");
+  advance(4500ms);  // in such a crowd, probes are rare
+  EXPECT_EQ(gateways[0]->accepted.size(), 1);
+}
+
 TEST(Tracker, TellsANewCookieThatLiesCloseToItsOwnFromALateSegment) {
   constexpr std::uint32_t kCookie = 500'000;
   Tracker tracker(kCookie, 7000, {});
@@ -230,6 +248,15 @@ TEST_F(Handshakes, GoToTheNearestOriginWithRoomAndAreThenRefused) {
   settle();
   EXPECT_TRUE(was_reset(dial()));
   EXPECT_TRUE(converses(elsewhere));
+}
+
+TEST_F(Handshakes, GoByAPathThatLosesLongPacketsOnlyIfNoOtherGatewayHasRoom) {
+  sites[0]->edge.behind_narrow_paths = {gateways[0]->mesh.self()};
+  advance(1s);
+  EXPECT_TRUE(converses(call(1)));
+  for (const size_t full : {1, 2}) gateways[full]->supervisor.set_room({}, now);
+  advance(1s);
+  EXPECT_TRUE(converses(call(0)));
 }
 
 TEST_F(Handshakes, AvoidAGatewayThatCannotServeTheirService) {

@@ -1,7 +1,10 @@
 // The part of the filter that connections depend on, in plain C++: cookies, doors and the set of flows.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+
+#include <set>
 
 #include "flows/site/edge.hpp"
 #include "packet/packet.hpp"
@@ -18,6 +21,7 @@ class PaperEdge : public Edge {
     return flows.contains(flow);
   }
   void remove_flow(const packet::Flow& flow) override { flows.erase(flow); }
+  void set_window(const packet::Flow& flow, Position position) override { windows[flow] = position; }
   size_t set_gone_flows(size_t count) override {
     gone_ = std::min(count, room_for_gone);
     return count - gone_;
@@ -36,6 +40,9 @@ class PaperEdge : public Edge {
   void send(const packet::Flow&, ByteView ip, Link) override { sent.emplace_back(ip.begin(), ip.end()); }
   void reset_recent(mesh::RunId run) override { on_reset_recent(run); }
   [[nodiscard]] std::vector<Link> dead_ends() const override { return without_way_out; }
+  [[nodiscard]] bool loses_long_packets(NodeId gateway) const override {
+    return behind_narrow_paths.contains(gateway);
+  }
 
   std::function<void(mesh::RunId)> on_reset_recent = [](mesh::RunId) {};
   size_t capacity = SIZE_MAX;
@@ -43,9 +50,11 @@ class PaperEdge : public Edge {
   absl::flat_hash_set<packet::Flow> flows;
   std::array<filter::CookieKeys, filter::kGatewaySlots> keys;
   std::array<std::vector<filter::CookieKeys>, filter::kGatewaySlots> former_keys;
+  absl::flat_hash_map<packet::Flow, Position> windows;
   std::optional<Doors> doors;
   std::vector<Bytes> sent;
   std::vector<Link> without_way_out;
+  std::set<NodeId> behind_narrow_paths;
 
  private:
   void answer(const packet::TcpPacket& syn);

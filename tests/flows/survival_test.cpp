@@ -332,6 +332,23 @@ TEST_P(Connections, SurviveAShortPauseOfTheirGateway) {
   EXPECT_TRUE(converses(made));
 }
 
+TEST_P(Connections, SurviveAPauseOfTheirSiteWhileAQuorumMissesTheirGateway) {
+  const Call made = call();
+  const NodeId gateway = gateways[0]->mesh.self();
+  const auto testify = [&](Duration span) {
+    for (const auto& controller : controllers) controller->mesh.sessions[gateway].reachable = false;
+    advance(span);
+  };
+  testify(5s);
+  now += 1900ms;  // a little too short for the gateway to call the roll
+  sites[0]->mesh.sessions[gateway].reachable = false;
+  testify(1s);
+  EXPECT_EQ(sites[0]->logic.roster().fate_of_gateway(gateway), Fate::unknown);
+  EXPECT_TRUE(converses(made));
+  testify(1s);
+  EXPECT_EQ(sites[0]->logic.roster().fate_of_gateway(gateway), Fate::dead);
+}
+
 TEST_P(Connections, ResetDuringAPauseDoNotRunWhenTheGatewayWakes) {
   const UniqueFd client = dial();
   pause_gateway(0, true);

@@ -8,6 +8,7 @@
 #include "filter/core/inspect.hpp"
 #include "filter/core/regulars.hpp"
 #include "filter/core/syn_limit.hpp"
+#include "filter/core/windows.hpp"
 #include "packet/flow_hash.hpp"
 
 namespace seawall::filter {
@@ -165,7 +166,8 @@ class Judge {
     return hash >> 49 < load(state().refused_syns[queue_of(state(), seen_.flow) % kMaxQueues]);
   }
 
-  /// Only packets that prove their source are charged to it, so forging an address cannot use up its share.
+  /// Only packets of a source's own flows are charged to it. Once a gateway has seen forgeries on a flow's
+  /// ports, they must have its numbers too.
   Verdict for_segment(Verdict verdict, bool is_allowed) {
     const Policy& policy = state().policy;
     if (seen_.ip_bytes > kMaxForwardedBytes) return Verdict::oversized;
@@ -173,6 +175,13 @@ class Judge {
       return !is_allowed && !admits_client(limit, rate) && enforce(drop);
     };
     const uint64_t flow = flow_key() >> 16 << 8 | seen_.service_index;
+    if (verdict != Verdict::handshake && now_ns() < load(state().windows_until_ns) &&
+        Window(state(), seen_.flow).excludes(seen_.sequence, seen_.acknowledgement, now_ns())) {
+      // These few tell the gateway that the flood goes on.
+      constexpr Rate kStrayRate = {.interval_ns = 100'000'000, .burst_ns = 100'000'000};
+      return !admits(Limit::strays, flow, kStrayRate) && enforce(Verdict::flow_limit) ? Verdict::flow_limit
+                                                                                      : verdict;
+    }
     if (!is_allowed && !admits(Limit::flow, flow, policy.flow_rate) && enforce(Verdict::flow_limit)) {
       return Verdict::flow_limit;
     }

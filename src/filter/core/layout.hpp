@@ -218,6 +218,7 @@ constexpr uint32_t kMeterSetBits = 16;
 constexpr uint32_t kWatchBits = 12;
 constexpr uint32_t kRecentHandshakeBits = 14;
 constexpr uint32_t kCountCellBits = 14;
+constexpr uint32_t kWindowBits = 12;
 
 struct Meter {
   uint64_t key;
@@ -293,6 +294,8 @@ struct State {
   uint8_t doors[kMaxEndpoints][kDoorCells];
   uint16_t refused_syns[kMaxQueues];  ///< Of 2^15, by queue: the share that its thread has no time for.
   Regulars regulars;
+  uint64_t windows_until_ns;            ///< After this no window holds, and packets are spared the look.
+  uint64_t windows[1U << kWindowBits];  ///< See windows.hpp.
   Scratch scratch;
 };
 

@@ -43,6 +43,7 @@ enum class Limit : uint8_t {
   source,
   handshakes,
   refunds,
+  strays,
 };
 
 /// `sender` has up to 56 bits.

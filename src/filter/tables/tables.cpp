@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "filter/core/regulars.hpp"
+#include "filter/core/windows.hpp"
 #include "filter/tables/policy.hpp"
 #include "packet/packet.hpp"
 
@@ -106,6 +107,11 @@ bool Tables::add_flow(const packet::Flow& flow) {
   if (!service || !flows_.add(entry_of(flow, *service))) return false;
   flows_by_service_[*service] += flows_.size() - before;
   return true;
+}
+
+void Tables::set_window(const packet::Flow& flow, uint32_t sequence, uint32_t acknowledgement, Instant now) {
+  Window(state(), flow).set(sequence, acknowledgement, to_nanoseconds(now));
+  store(state().windows_until_ns, to_nanoseconds(now + 2s));
 }
 
 void Tables::remove_flow(const packet::Flow& flow) {

@@ -69,9 +69,10 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
   ++counts_.packets_in;
   if (frame.kind == Frame::Kind::too_big) {
     // The kernel checks the quoted sequence number, and puts a floor under the MTU.
-    if (const auto error = packet::parse_too_big(frame.ip); error && flows_.contains(error->flow))
-      tcp_.receive_too_big(error->flow, frame.ip, now);
-    return;
+    const auto error = packet::parse_too_big(frame.ip);
+    if (!error) return;
+    if (flows_.contains(error->flow)) tcp_.receive_too_big(error->flow, frame.ip, now);
+    return charge_stray({site, frame.link}, error->flow, now);
   }
   const auto segment = packet::parse_tcp(frame.ip);
   if (!segment) return;
@@ -88,20 +89,40 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
     stalls_.note_way(known->second, way);
     known->second.last_heard = now;
     known->second.rival = FlowState::Rival::none;
-    if (known->second.tracker.note_inbound(*segment)) known->second.last_progress = now;
+    const bool has_useless_bytes = known->second.tracker.has_useless_bytes(*segment);
+    const bool has_news = known->second.tracker.note_inbound(*segment);
+    if (has_news) known->second.last_progress = now;
+    if (has_useless_bytes || !has_news) charge_repeat(way, *known, frame.ip.size(), now);
     stalls_.note_heard(known->first, known->second, *segment, now);
     return tcp_.receive(*segment, frame.ip, now);
   }
   if (known != flows_.end() && !has_cookie && known->second.tracker.is_late(*segment)) {
     ++counts_.strays;
-    return;
+    return charge_repeat(way, *known, frame.ip.size(), now);
   }
+  charge_stray(way, flow, now);
   if (known != flows_.end() && known->second.rival != FlowState::Rival::none)
     known->second.rival = FlowState::Rival::heard;
   if (has_cookie && (segment->flags & packet::kRst) == 0) {
     handle_handshake(way, frame, *segment, now);
   } else {
     handle_stray(way, frame.ip, *segment, now);
+  }
+}
+
+void ConnectionTable::charge_repeat(WayIn way, FlowStates::value_type& entry, size_t bytes, Instant now) {
+  auto& [flow, state] = entry;
+  const Position position = state.tracker.position();
+  if (state.junk.note_repeat(bytes, position, now)) router_.throttle(way, flow, position);
+}
+
+void ConnectionTable::charge_stray(WayIn way, const packet::Flow& flow, Instant now) {
+  if (const auto known = flows_.find(flow); known != flows_.end()) {
+    if (known->second.junk.note_stray(now)) router_.throttle(way, flow, known->second.tracker.position());
+  } else if (const auto silent = silent_.find(flow);
+             silent != silent_.end() && silent->second.junk.note_stray(now)) {
+    const Handshake& handshake = silent->second.handshake;
+    router_.throttle(way, flow, {handshake.client_isn + 1, handshake.cookie.value() + 1});
   }
 }
 
@@ -167,11 +188,12 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
   }
   // So many from one source are no lucky forgeries. Once open, admission charges them to their source.
   const auto held = silent_by_source_.find(source_of(handshake.flow));
-  if (held != silent_by_source_.end() && held->second >= source_share() &&
-      find_in_use(handshake.flow) == nullptr)
-    return false;
-  // With no room to wait, nothing is lost: the client's first data bears the cookie again.
-  if (silent_reminders_.size() < kSilentShare * connections_of_shard(mesh_, config_)) {
+  FlowState* holder = find_in_use(handshake.flow);
+  if (held != silent_by_source_.end() && held->second >= source_share() && holder == nullptr) return false;
+  // With no room to wait, nothing is lost: the client's first data bears the cookie again. But on the ports
+  // of an open connection that data must wait too, so such handshakes have as much room again.
+  const double room = (holder != nullptr ? 2 : 1) * kSilentShare * connections_of_shard(mesh_, config_);
+  if (silent_reminders_.size() < room) {
     if (silent_.insert_or_assign(handshake.flow, Silent{handshake, way, now}).second)
       ++silent_by_source_[source_of(handshake.flow)];
     // With passthrough the client may be waiting for the server to speak, so it is probed at once.
@@ -179,7 +201,7 @@ bool ConnectionTable::keep_waiting(const Handshake& handshake, WayIn way, Instan
     const bool may_listen = service != nullptr && service->protocol == config::Protocol::tcp;
     silent_reminders_.emplace(now + (may_listen ? Duration() : StallWatch::kVisitPeriod),
                               Reminder{handshake.flow, handshake.cookie.value()});
-    if (FlowState* holder = find_in_use(handshake.flow)) {
+    if (holder != nullptr) {
       holder->ports_are_wanted = true;
       router_.reply(holder->way, probe_to_client(handshake.flow, holder->cookie, holder->tracker.received()));
     }

@@ -80,6 +80,7 @@ class ConnectionTable {
     Instant since;
     bool probed = false;
     int resets = 0;
+    JunkMeter junk;
   };
   struct Held {
     FlowId id;
@@ -93,6 +94,8 @@ class ConnectionTable {
   };
 
   void handle_handshake(WayIn way, const Frame& frame, const packet::TcpPacket& segment, Instant now);
+  void charge_repeat(WayIn way, FlowStates::value_type& entry, size_t bytes, Instant now);
+  void charge_stray(WayIn way, const packet::Flow& flow, Instant now);
   void handle_rivalled(ByteView ip, Instant now);
   void vouch_for_reader(const packet::Flow& flow, const FlowState& state, Instant now);
   void handle_stray(WayIn way, ByteView ip, const packet::TcpPacket& segment, Instant now);

@@ -5,6 +5,7 @@
 
 #include <boost/intrusive/list_hook.hpp>
 
+#include "flows/gateway/junk_meter.hpp"
 #include "flows/gateway/reply_router.hpp"
 #include "flows/gateway/tracker.hpp"
 #include "flows/shard_end.hpp"
@@ -39,6 +40,7 @@ struct FlowState {
   /// a site's word, and has then been heard on them.
   enum class Rival : std::uint8_t { none, claimed, heard } rival = Rival::none;
   Instant contested;  ///< When `rival` last became `claimed`.
+  JunkMeter junk;
   Instant last_heard;
   Instant last_progress;
   Instant closed;  ///< When its owner released it.

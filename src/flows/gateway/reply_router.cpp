@@ -1,5 +1,7 @@
 #include "flows/gateway/reply_router.hpp"
 
+#include "flows/segments.hpp"
+
 namespace seawall::flows {
 namespace {
 
@@ -59,6 +61,11 @@ mesh::NodeId ReplyRouter::carrier_of(mesh::NodeId site) const {
 
 void ReplyRouter::disown(WayIn way, ByteView ip) {
   send_to_site(Frame::Kind::disowned, way, ends_of(ip), ip);
+}
+
+void ReplyRouter::throttle(WayIn way, const packet::Flow& flow, Position position) {
+  send_to_site(Frame::Kind::throttle, way, flow,
+               segment_to_client(flow, packet::kAck, position.sent, position.received));
 }
 
 void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {

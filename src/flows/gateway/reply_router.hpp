@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include "flows/allowance.hpp"
 #include "flows/tunnel.hpp"
 
 namespace seawall::flows {
@@ -31,6 +32,8 @@ class ReplyRouter {
   /// Has a site tell the client that `missing`, a segment of its own, did not arrive.
   void nudge(WayIn way, ByteView missing) { send(Frame::Kind::nudge, way, missing); }
   void disown(WayIn way, ByteView ip);
+  /// Has that very site hold the flow to what its progress earns.
+  void throttle(WayIn way, const packet::Flow& flow, Position position);
   [[nodiscard]] bool reaches(mesh::NodeId site) const { return is_reachable(mesh_, carrier_of(site)); }
   void note_dead_end(mesh::NodeId sender, Link link, Instant now);
   void note_exit(mesh::NodeId sender, const Frame& frame, Instant now);

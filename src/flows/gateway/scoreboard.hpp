@@ -31,6 +31,12 @@ class Scoreboard {
     return true;
   }
 
+  [[nodiscard]] bool overlaps(packet::SequenceRange range) const {
+    return std::ranges::any_of(ranges_, [&range](const auto& old) {
+      return is_after(range.end, old.first) && is_after(old.end, range.first);
+    });
+  }
+
  private:
   static constexpr size_t kMostRanges = 64;
 

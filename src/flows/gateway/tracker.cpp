@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "filter/cookie.hpp"
 #include "flows/sequence.hpp"
 
 namespace seawall::flows {
@@ -49,6 +50,14 @@ bool Tracker::is_late(const packet::TcpPacket& segment) const {
          is_between(segment.acknowledgement, acknowledged_ - kSequenceSlack, acknowledged_);
 }
 
+bool Tracker::has_useless_bytes(const packet::TcpPacket& segment) const {
+  if (segment.payload.empty()) return false;
+  const std::uint32_t window =
+      (std::uint32_t{our_window_} << filter::kServerWindowScale) + filter::kServerWindow;
+  return is_after(arrived_, segment.sequence) || is_after(end_of(segment), received_ + window) ||
+         inbound_.overlaps({segment.sequence, end_of(segment)});
+}
+
 bool Tracker::note_inbound(const packet::TcpPacket& segment) {
   if ((segment.flags & packet::kRst) != 0) {
     client_reset_ |= is_between(segment.sequence, received_ - 1, received_ + kAcknowledgementSlack);
@@ -80,7 +89,7 @@ bool Tracker::note_outbound(const packet::TcpPacket& segment, Instant now) {
   }
   last_sent_ = now;
   const bool repeats = !is_bare(segment) && is_after(sent_, segment.sequence);
-  our_window_is_open_ = segment.window != 0;
+  our_window_ = segment.window;
   we_finished_ |= (segment.flags & packet::kFin) != 0;
   advance(sent_, end_of(segment));
   advance(received_, segment.acknowledgement);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/time.hpp"
+#include "flows/allowance.hpp"
 #include "flows/gateway/scoreboard.hpp"
 #include "packet/packet.hpp"
 
@@ -25,6 +26,9 @@ class Tracker {
   [[nodiscard]] bool surely_fits(const packet::TcpPacket& segment) const;
   /// Whether a segment that does not fit is still this connection's own, and only long overtaken.
   [[nodiscard]] bool is_late(const packet::TcpPacket& segment) const;
+  /// Whether a segment that fits, and has yet to be noted, has bytes that have come before or lie beyond the
+  /// window.
+  [[nodiscard]] bool has_useless_bytes(const packet::TcpPacket& segment) const;
   /// Takes a segment that fits. True if it shows progress.
   bool note_inbound(const packet::TcpPacket& segment);
   /// True if it is a retransmission.
@@ -37,12 +41,13 @@ class Tracker {
   [[nodiscard]] std::uint32_t acknowledged() const { return acknowledged_; }
   /// The end of all that the gateway has sent.
   [[nodiscard]] std::uint32_t sent() const { return sent_; }
+  [[nodiscard]] Position position() const { return {received_, sent_}; }
   /// Grows whenever a new byte is known to have reached either end, in order or not.
   [[nodiscard]] std::uint32_t progress() const { return progress_; }
   [[nodiscard]] bool awaits_acknowledgement() const { return acknowledged_ != sent_; }
   /// The client's sequence numbers show that it has sent bytes which have not come, and there is room for
   /// them.
-  [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_ && our_window_is_open_; }
+  [[nodiscard]] bool misses_bytes() const { return client_sent_ != arrived_ && our_window_ != 0; }
   /// Whether a segment from the client says that all it has sent has come.
   [[nodiscard]] bool is_all_clear(const packet::TcpPacket& segment) const;
   /// For a connection that another process has had.
@@ -72,8 +77,8 @@ class Tracker {
   std::uint32_t progress_ = 0;
   Scoreboard inbound_;
   Scoreboard outbound_;
+  std::uint16_t our_window_ = 512;  // as on the wire, and at first as the fast path's
   bool client_has_sent_ = false;
-  bool our_window_is_open_ = true;
   bool client_window_is_open_ = true;
   bool we_finished_ = false;
   bool we_reset_ = false;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "flows/allowance.hpp"
 #include "flows/site/doors.hpp"
 #include "flows/tunnel.hpp"
 
@@ -14,6 +15,8 @@ class Edge {
   /// False if the filter has no room.
   virtual bool add_flow(const packet::Flow& flow) = 0;
   virtual void remove_flow(const packet::Flow& flow) = 0;
+  /// The filter should charge the flow only for segments near this position. Threads call it side by side.
+  virtual void set_window(const packet::Flow& /*flow*/, Position /*position*/) {}
   /// Says how many of the flows belong to gateways that are gone. Those have room of their own, and the
   /// result is how many of them exceed it.
   virtual size_t set_gone_flows(size_t count) = 0;
@@ -32,6 +35,8 @@ class Edge {
   virtual void reset_recent(mesh::RunId run) = 0;
   /// The links, kAnyLink among them, for which send() knows of no router that reaches the client.
   [[nodiscard]] virtual std::vector<Link> dead_ends() const { return {}; }
+  /// Whether the way to that gateway does.
+  [[nodiscard]] virtual bool loses_long_packets(NodeId /*gateway*/) const { return false; }
   /// None while they are not known.
   [[nodiscard]] virtual std::vector<Exit> exits() const { return {}; }
 };

@@ -51,6 +51,7 @@ void Forwarder::handle_packet(const filter::CleanPacket& packet, Instant now) {
   const auto segment = packet::parse_tcp(packet.ip);
   if (!segment) return;
   const bool has_cookie = packet.verdict == filter::Verdict::handshake;
+  if (!throttles_.admits(*segment, packet.ip.size(), has_cookie, now)) return throttled_.add();
   const Frame frame{has_cookie ? Frame::Kind::handshake : Frame::Kind::segment, packet.link, packet.ip};
   const std::uint32_t acknowledgement = segment->acknowledgement;
   const KnownFlows::Owners owners = flows_.find(thread_, packet.flow, acknowledgement);
@@ -145,20 +146,35 @@ void Forwarder::handle_frame(const mesh::Peer& from, ByteView payload, Instant n
   if (!frame || from.role != config::Role::gateway) return;
   recent_.tick(now);
   const auto segment = packet::parse_tcp(frame->ip);
-  if (frame->kind == Frame::Kind::reply && segment) return send_reply(from.run, *frame, *segment);
+  if (frame->kind == Frame::Kind::reply && segment) return send_reply(from.run, *frame, *segment, now);
+  if (frame->kind == Frame::Kind::throttle && segment) return throttle(from.run, *segment, now);
   if (frame->kind == Frame::Kind::nudge && segment) return send_nudge(frame->link, *segment);
   if (frame->kind != Frame::Kind::disowned || !segment) return replies_withheld_.add();
   begin_flow({Frame::Kind::handshake, frame->link, frame->ip}, *segment, from.run, now);
 }
 
+// Where two connections claim the ports, each one's gateway takes the other's segments for junk.
+void Forwarder::throttle(RunId asker, const packet::TcpPacket& reply, Instant now) {
+  const packet::Flow flow = reply.outbound_flow();
+  const auto is_rival = [asker](const KnownFlows::Owner& owner) {
+    return owner.claim.run != asker && !is_gone(owner.fate);
+  };
+  if (std::ranges::any_of(flows_.find(thread_, flow, reply.sequence), is_rival)) return;
+  const Position position{reply.acknowledgement, reply.sequence};
+  throttles_.impose(flow, position, now);
+  flows_.set_window(flow, position);
+}
+
 // Only TCP from a service goes out, and its header says nothing of the path behind this site.
-void Forwarder::send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment) {
+void Forwarder::send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment, Instant now) {
   if (!segment.ip.options.empty() || !flows_.may_answer(thread_, segment.outbound_flow())) {
     replies_withheld_.add();
     return;
   }
   replies_.add();
   recent_.note_reply(segment, sender, frame.link);
+  if (const auto position = throttles_.note_reply(segment, now))
+    flows_.set_window(segment.outbound_flow(), *position);
   syn_acks_.forget(segment.outbound_flow());
   if ((segment.flags & packet::kRst) != 0)
     flows_.note_reset(thread_, segment.outbound_flow(), segment.sequence - 1);
@@ -196,6 +212,7 @@ void Forwarder::add_counts_to(Counts& sum) const {
   sum.forwarded += forwarded_.value();
   sum.reset += reset_.value();
   sum.unowned += unowned_.value();
+  sum.throttled += throttled_.value();
   sum.replies += replies_.value();
   sum.replies_withheld += replies_withheld_.value();
 }

@@ -6,6 +6,7 @@
 #include "flows/site/known_flows.hpp"
 #include "flows/site/recent_flows.hpp"
 #include "flows/site/syn_ack_repeater.hpp"
+#include "flows/site/throttles.hpp"
 
 namespace seawall::flows {
 
@@ -17,6 +18,7 @@ class Forwarder {
     std::uint64_t forwarded = 0;
     std::uint64_t reset = 0;
     std::uint64_t unowned = 0;
+    std::uint64_t throttled = 0;
     std::uint64_t replies = 0;
     std::uint64_t replies_withheld = 0;
   };
@@ -63,7 +65,8 @@ class Forwarder {
   void deliver_to_rivals(const KnownFlows::Owners& nearest_first, const Frame& frame,
                          const packet::TcpPacket& segment, Instant now);
   void note_stray(const packet::TcpPacket& segment, Link link, Instant now);
-  void send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment);
+  void send_reply(RunId sender, const Frame& frame, const packet::TcpPacket& segment, Instant now);
+  void throttle(RunId asker, const packet::TcpPacket& reply, Instant now);
   void send_nudge(Link link, const packet::TcpPacket& missing);
 
   mesh::Mesh& mesh_;
@@ -72,9 +75,11 @@ class Forwarder {
   Send send_;
   RecentFlows recent_;
   SynAckRepeater syn_acks_;
+  Throttles throttles_;
   Counter forwarded_;
   Counter reset_;
   Counter unowned_;
+  Counter throttled_;
   Counter replies_;
   Counter replies_withheld_;
   std::mutex mutex_;  // for what the main thread takes

@@ -38,6 +38,7 @@ class KnownFlows {
   std::optional<Beginning> begin(const packet::TcpPacket& first, RunId disowner, Instant now);
   /// A refused handshake is never published, and would keep its entry for as long as a silent one.
   void note_reset(size_t thread, const packet::Flow& flow, std::uint32_t cookie);
+  void set_window(const packet::Flow& flow, Position position) { edge_.set_window(flow, position); }
 
   // For the main thread, which may read the first two without the lock.
 

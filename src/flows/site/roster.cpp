@@ -9,9 +9,12 @@ namespace {
 
 /// Ten testimonies, so that a verdict holds through heavy loss.
 constexpr Duration kTestimonyLife = 2s;
+/// A site that wakes reaches nobody at first. It believes no testimony until it has missed the gateway for
+/// this long while it ran, which is less than any witness waits.
+constexpr Duration kListeningTime = 1500ms;
 /// A gateway that wakes needs this long to find out which of its clients were reset meanwhile.
 constexpr Duration kWakingTime = 1min;
-/// Added to the round trip of a gateway that is not preferred.
+/// Added to the round trip of a gateway that is not preferred, and twice if long packets do not reach it.
 constexpr Duration kFurtherThanAny = 10s;
 
 bool can_sign(const filter::CookieKeys& keys) {
@@ -29,9 +32,9 @@ const char* name_of(Fate fate) {
   return kNames[static_cast<size_t>(fate)];
 }
 
-void Roster::handle_session(const mesh::Peer& peer) {
+void Roster::handle_session(const mesh::Peer& peer, Instant now) {
   if (peer.role != config::Role::gateway) return;
-  entries_[peer.id] = {.run = peer.run};
+  entries_[peer.id] = {.run = peer.run, .missed = Silence(now, kRefreshPeriod, Duration::max() / 2)};
 }
 
 void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now) {
@@ -88,8 +91,11 @@ void Roster::refresh(Instant now) {
       continue;
     }
     Entry& entry = entries_[gateway->id];
-    if (is_reachable(mesh_, gateway->id)) entry.accusers.clear();
-    entry.declared_dead = quorum_accuses(entry, now);
+    const bool is_reached = is_reachable(mesh_, gateway->id);
+    if (is_reached) entry.accusers.clear();
+    if (entry.missed) is_reached ? entry.missed->restart(now) : entry.missed->tick(now);
+    const bool has_listened = !entry.missed || entry.missed->length(now) >= kListeningTime;
+    entry.declared_dead = quorum_accuses(entry, now) && has_listened;
     give_keys(slots_.size(), gateway->id);
     slots_.push_back(gateway->id);
   }
@@ -134,23 +140,27 @@ bool Roster::quorum_accuses(Entry& entry, Instant now) const {
 std::optional<Doors> Roster::doors_for(const config::Service& service) const {
   std::multimap<Duration, std::vector<OpenGateway>> by_round_trip;
   const std::string former_name = config::name_before_rename(config_, service);
+  const bool has_sound_path = std::ranges::any_of(slots_, [this](NodeId gateway) {
+    return is_reachable(mesh_, gateway) && !edge_.loses_long_packets(gateway);
+  });
   bool all_gone = true;
   for (const config::Origin& origin : config_.origins) {
     if (!origin.applications.contains(service.name)) continue;
-    std::map<bool, std::vector<OpenGateway>> by_preference;
+    std::map<int, std::vector<OpenGateway>> by_rank;
     for (const config::Gateway& gateway : origin.gateways) {
       all_gone &= is_gone(fate_of_gateway(gateway.id));
       const auto slot = std::ranges::find(slots_, gateway.id);
       if (slot == slots_.end() || !is_usable(gateway.id)) continue;
       const bool is_preferred = preferred_.empty() || preferred_.contains(gateway.id);
       const Room& room = *entries_.at(gateway.id).room;
-      by_preference[is_preferred].push_back(
-          {static_cast<filter::GatewaySlot>(slot - slots_.begin()),
-           room.for_service({service.name, former_name}),
-           mesh_.find_peer(gateway.id)->round_trip + (is_preferred ? 0s : kFurtherThanAny),
-           room.is_filling(service.name) || room.is_filling(former_name)});
+      const int rank =
+          (is_preferred ? 0 : 1) + (has_sound_path && edge_.loses_long_packets(gateway.id) ? 2 : 0);
+      by_rank[rank].push_back({static_cast<filter::GatewaySlot>(slot - slots_.begin()),
+                               room.for_service({service.name, former_name}),
+                               mesh_.find_peer(gateway.id)->round_trip + rank * kFurtherThanAny,
+                               room.is_filling(service.name) || room.is_filling(former_name)});
     }
-    for (auto& [is_preferred, open] : by_preference) {
+    for (auto& [rank, open] : by_rank) {
       const Duration round_trip = std::ranges::min(open, {}, &OpenGateway::round_trip).round_trip;
       by_round_trip.emplace(round_trip, std::move(open));
     }

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/silence.hpp"
 #include "flows/directory/directory.hpp"
 #include "flows/site/edge.hpp"
 
@@ -24,12 +25,14 @@ inline bool is_gone(Fate fate) {
 
 class Roster {
  public:
+  static constexpr Duration kRefreshPeriod = 100ms;
+
   Roster(mesh::Mesh& mesh, const config::MeshConfig& config, const Directory& directory, Edge& edge)
       : mesh_(mesh), config_(config), directory_(directory), edge_(edge) {}
 
-  void handle_session(const mesh::Peer& peer);
+  void handle_session(const mesh::Peer& peer, Instant now);
   void handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now);
-  /// Brings the filter's keys and doors up to date. Call it a few times a second.
+  /// Brings the filter's keys and doors up to date. Call it at least every kRefreshPeriod.
   void refresh(Instant now);
 
   /// New connections go to other gateways only when these want none, since a site that does not know a
@@ -60,6 +63,7 @@ class Roster {
     std::optional<Room> room;
     std::vector<Prefix> regulars;
     std::map<NodeId, Instant> accusers;
+    std::optional<Silence> missed;  // since we last reached it, if ever
     bool declared_dead = false;
   };
 

@@ -21,7 +21,7 @@ SiteLogic::SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& e
       flows_(mesh, config, edge, mesh.find_lane(mesh.self())->packet_lanes),
       subscriber_(mesh, config, flows_.directory()),
       flow_resetter_(mesh.self(), config, directory(), roster(), edge),
-      started_(now) {}
+      roll_call_(now, kTickPeriod, Duration::max() / 2) {}
 
 Forwarder& SiteLogic::add_forwarder(mesh::Mesh& lane, Forwarder::Send send) {
   return *forwarders_.emplace_back(std::make_unique<Forwarder>(lane, flows_, std::move(send)));
@@ -48,7 +48,7 @@ void SiteLogic::tell_every_shard(const Frame& frame, std::uint64_t capability) {
 void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
   const auto lock = flows_.lock();
   subscriber_.handle_session(peer, now);
-  flows_.roster().handle_session(peer);
+  flows_.roster().handle_session(peer, now);
 }
 
 void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView payload, Instant now) {
@@ -116,13 +116,14 @@ void SiteLogic::offer_copies(Instant now) {
 void SiteLogic::refresh(Instant now) {
   flows_.refresh(now);
   if (caught_up_) return;
+  roll_call_.tick(now);
   size_t usable = 0;
   size_t awaited = 0;
   for (const config::Gateway* gateway : config_.gateways()) {
     const Fate fate = roster().fate_of_gateway(gateway->id);
     if (roster().is_usable(gateway->id)) {
       ++usable;
-    } else if (fate == Fate::alive || (fate == Fate::unknown && now - started_ < kRollCall)) {
+    } else if (fate == Fate::alive || (fate == Fate::unknown && roll_call_.length(now) < kRollCall)) {
       ++awaited;
     }
   }

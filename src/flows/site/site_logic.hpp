@@ -13,7 +13,7 @@ namespace seawall::flows {
 
 class SiteLogic {
  public:
-  static constexpr Duration kTickPeriod = 100ms;
+  static constexpr Duration kTickPeriod = Roster::kRefreshPeriod;
 
   /// The node has a packet lane for each forwarding thread.
   SiteLogic(mesh::Mesh& mesh, const config::MeshConfig& config, Edge& edge, ArrivalHandler on_arrival,
@@ -55,7 +55,7 @@ class SiteLogic {
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
   Orphans orphans_{roster()};
   std::uint64_t orphans_reset_ = 0;
-  Instant started_;
+  Silence roll_call_;
   Instant next_offer_;
   Instant next_dead_ends_;
   bool caught_up_ = false;
