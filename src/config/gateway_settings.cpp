@@ -77,6 +77,7 @@ KeySettings read_keys(TomlTable& table, const Service& service) {
   KeySettings keys;
   table.read("ledger", keys.ledger);
   table.read("repeat_lost", keys.repeat_lost);
+  table.read("stable_certificate_names", keys.stable_certificate_names);
   std::set<std::string> taken;
   if (const auto list = table.find("key_headers")) {
     keys.key_fields = read_field_names(*list, taken);

@@ -39,6 +39,10 @@ struct KeySettings {
   std::string former_name;
   std::optional<Path> former_client_ca;  ///< Empty if there was none. Relative to the profile.
   bool repeat_lost = false;  ///< An origin's application knows the keys that it has had, and runs none twice.
+  /// Lets two certificates send equal requests under one key. It is off because a retry under a renamed
+  /// certificate then runs again. Turn it on if every renewal keeps a name, and clients number their keys.
+  /// See journal/decisions/ledger/renamed-certificates.md.
+  bool stable_certificate_names = false;
 };
 
 /// How to treat one service's applications: [gateway.service.NAME].

@@ -13,9 +13,19 @@ namespace seawall::ledger {
 
 struct Holds;
 
-constexpr size_t kMaxKeyBytes = 255;
+constexpr size_t kMaxKeyCharacters = 255;
+constexpr size_t kMaxKeyBytes = 4 * kMaxKeyCharacters;
 /// A longer answer reaches its client but is not stored; a repeat gets Verdict::answer_withheld.
-constexpr size_t kMaxAnswerBytes = size_t{1} << 20;
+constexpr size_t kMaxStoredBodyBytes = size_t{1} << 20;
+/// With its head, its trailers and where it leads.
+constexpr size_t kMaxAnswerBytes = kMaxStoredBodyBytes + (size_t{256} << 10);
+
+/// A character of UTF-8 counts once.
+inline bool has_length_of_key(std::string_view key) {
+  size_t characters = 0;
+  for (const char byte : key) characters += (byte & 0xc0) != 0x80 ? 1 : 0;
+  return !key.empty() && key.size() <= kMaxKeyBytes && characters <= kMaxKeyCharacters;
+}
 
 /// A client may put its key in quotes, which are no part of it.
 inline std::string_view without_quotes(std::string_view key) {
@@ -117,6 +127,8 @@ struct Redirect {
   bool may_be_retry = false;
   /// An answer in its place that any credential may read, or empty.
   std::string for_anyone;
+  /// Any answer may say this: its request followed a redirect, which another scope may have stored.
+  bool is_to_a_follower = false;
 };
 using ReadRedirect = std::function<Redirect(const std::string&, const Destination&)>;
 

@@ -54,7 +54,8 @@ constexpr std::array<Wording, kRefusalCount> kRefusals = {{
     {"key_in_use", 409, false,
      "This key is taken by an earlier request that is not known to have had the same headers. "
      "This attempt was not carried out. If that request was yours, repeat its original headers. "
-     "If clients may choose the same keys, the service's operator should set account_header."},
+     "If clients may choose the same keys, the service's operator should set account_header, or "
+     "stable_certificate_names if they have certificates."},
     {"key_mismatch", 422, false, "This key was used for a different request."},
     {"outcome_unknown", 502, true,
      "The service gave no valid answer. The request may have been carried out."},

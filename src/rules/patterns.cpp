@@ -76,6 +76,9 @@ std::vector<std::string> readings_of_path(std::string_view target) {
   std::vector<std::string_view> texts = {target.substr(0, target.find('?'))};
   if (const size_t hash = texts[0].find('#'); hash != std::string_view::npos)
     texts.push_back(target.substr(0, hash));
+  // Python splits the request line at these two bytes, which are spaces in Latin-1.
+  if (const size_t end = texts[0].find_last_not_of("\x85\xa0") + 1; end < texts[0].size())
+    texts.push_back(target.substr(0, end));
   // A parser of URLs takes what follows two slashes for a host.
   for (size_t i = texts.size(); i-- > 0;) {
     const std::string_view text = texts[i];
@@ -87,7 +90,8 @@ std::vector<std::string> readings_of_path(std::string_view target) {
     for (const bool decodes_first : {false, true}) {
       if (decodes_first && text.find('%') == std::string_view::npos) continue;
       std::optional<std::string> path = read_path(text, decodes_first);
-      if (!path) return {};
+      // Patterns take a line feed for the end, C takes a NUL, and parsers of URLs leave tabs out.
+      if (!path || std::ranges::any_of(*path, absl::ascii_iscntrl)) return {};
       if (std::ranges::count(readings, *path) == 0) readings.push_back(std::move(*path));
     }
   }

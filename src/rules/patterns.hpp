@@ -16,7 +16,8 @@ bool matches_pattern(std::string_view pattern, std::string_view text);
 /// Nothing if it has a ".." segment, or a parameter that may hide one: applications disagree on where they
 /// lead.
 std::optional<std::string> normal_path(std::string_view target);
-/// The same for each way in which applications read the target. Empty if any has no normal path.
+/// The same for each way in which applications read the target. Empty if any has no normal path, or one with
+/// a control character.
 std::vector<std::string> readings_of_path(std::string_view target);
 
 }  // namespace seawall::rules

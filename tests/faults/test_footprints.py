@@ -12,7 +12,7 @@ from rig.shell import require, until
     pytest.param(hashlib.sha256(b"order-1001").hexdigest(), id="digest"),
     pytest.param("invoice-20260901-20260930-0000000000004587", id="numbered")])
 def test_two_certified_merchants_may_derive_the_same_key(key):
-    mesh = with_client_certificates().up()
+    mesh = with_client_certificates(stable_names=True).up()
     first, second = (holder_of(mesh, f"/CN={name}", "").ask(key=key, headers={"X-API-Key": name}).label for name in ("one", "two"))
     require(first == "200", "the first payment failed")
     assert (second, mesh.runs(key)) == ("200", 2)

@@ -27,14 +27,18 @@ def test_a_key_that_is_resolved_after_a_move_and_a_voters_absence_is_kept_for_a_
 
 
 @pytest.mark.sleeps
-def test_a_payment_behind_a_redirect_from_before_a_move_is_told_to_use_no_new_key():
+@pytest.mark.parametrize("host", ["shop.example", "till.example"], ids=["one_host", "two_hosts"])
+def test_a_payment_behind_a_redirect_from_before_a_move_is_told_to_use_no_new_key(host):
     mesh = Mesh(extra=SHORT).up()
 
+    def begin():
+        return mesh.ask(f"/old?status=307&to=http://{host}/pay", "order", headers=SHOP)
+
     def pay():
-        first = mesh.ask("/old?status=307", "order", headers=SHOP)
-        return (mesh.ask("/pay", "order", headers=SHOP) if first.status == 307 else first).label
-    require(mesh.ask("/old?status=307", "order", headers=SHOP).status == 307, "no redirect")
-    mesh.services.append(shop())
+        first = begin()
+        return (mesh.ask("/pay", "order", headers={"Host": host}) if first.status == 307 else first).label
+    require(begin().status == 307, "no redirect")
+    mesh.services.append(shop(*sorted({"shop.example", host})))
     change(mesh)
     time.sleep(120)
     require(pay() == "200", "not paid")

@@ -2,7 +2,6 @@
 import pytest
 
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import require, sh, together, until
 from test_neighbouring_services import ACCOUNTS, HOSTS, SECOND, served
 from test_whose_key import holder_of, with_client_certificates
@@ -34,26 +33,25 @@ def test_a_second_account_that_has_paid_is_not_told_to_use_a_new_key(lines):
     assert labels == ["200", "200", "200 replay", "200 replay"]
 
 
-@pytest.mark.open_bug("two merchants may derive the same key, so it does not show that they are one")
 def test_a_derived_uuid_is_known_under_a_wholly_renamed_certificate():
     mesh, key = with_client_certificates().up(), "1dff658a-c5d0-53ad-8ba1-403baa8c14d8"
     assert holder_of(mesh, "/", "DNS:old").ask(key=key).label == "200"
     holder_of(mesh, "/", "DNS:new").ask(key=key)
-    with excused_if(mesh.runs(key) == 2):
-        assert mesh.runs(key) == 1
+    assert mesh.runs(key) == 1
 
 
 def test_a_random_key_is_known_under_a_certificate_with_other_names():
     mesh, key = with_client_certificates().up(), "1dff658a-c5d0-43ad-8ba1-403baa8c14d8"
     assert holder_of(mesh, "/", "DNS:old").ask(key=key).label == "200"
     renamed = holder_of(mesh, "/", "DNS:new")
-    assert [renamed.ask(key=key).label for _ in range(2)] == ["409 key_answer_withheld"] * 2
+    assert [renamed.ask(key=key).label for _ in range(2)] == ["409 key_in_use"] * 2
     assert mesh.runs(key) == 1
     assert renamed.ask(key=key, body=b"another payment").label == "200"
 
 
-def test_a_plain_key_is_known_under_other_names_with_the_same_key_pair():
-    mesh = with_client_certificates().up()
+@pytest.mark.parametrize("stable_names", [False, True], ids=["default", "stable_names"])
+def test_a_plain_key_is_known_under_other_names_with_the_same_key_pair(stable_names):
+    mesh = with_client_certificates(stable_names).up()
     assert holder_of(mesh, "/", "DNS:old").ask(key="order-1").label == "200"
     sh("openssl req -x509 -key client.key -subj /CN=new -CA ca.pem -CAkey ca.key -addext basicConstraints=CA:FALSE -out client.pem")
     renamed = mesh.client(identity="client", service=1)
@@ -63,7 +61,7 @@ def test_a_plain_key_is_known_under_other_names_with_the_same_key_pair():
 
 
 def test_many_certificates_may_send_equal_requests_under_a_plain_key():
-    mesh = with_client_certificates().up()
+    mesh = with_client_certificates(stable_names=True).up()
     assert {holder_of(mesh, f"/CN=shop{n}", "").ask(key="order-1").label for n in range(20)} == {"200"}
 
 

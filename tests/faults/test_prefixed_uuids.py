@@ -10,4 +10,4 @@ def test_a_key_that_holds_a_uuid_runs_once_under_a_renamed_certificate(form):
     mesh, key = with_client_certificates().up(), form % "1dff658a-c5d0-43ad-8ba1-403baa8c14d8"
     first, retry = (holder_of(mesh, f"/CN={name}", "").ask(key=key).label for name in ("shop", "shop-ltd"))
     require(first == "200", first)
-    assert (retry, mesh.runs(key)) == ("409 key_answer_withheld", 1)
+    assert (retry, mesh.runs(key)) == ("409 key_in_use", 1)

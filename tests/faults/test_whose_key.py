@@ -4,7 +4,6 @@ import pytest
 from rig.certificates import certificate
 from rig.client import ANONYMOUS
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import require, sh, together, until
 
 HOME, ELSEWHERE = "100.80.0.71", "100.80.0.72"
@@ -50,8 +49,9 @@ def test_a_service_may_name_its_own_credential():
     assert "varying_headers" in mesh.try_init().text
 
 
-def with_client_certificates():
-    return Mesh(services=[Service("open"), Service(port=443, tls="tls", lines=f'client_ca = "{certificate("ca")}"')])
+def with_client_certificates(stable_names=False):
+    return Mesh(services=[Service("open"), Service(port=443, tls="tls", lines=f'client_ca = "{certificate("ca")}"')],
+                extra="[gateway.service.payments]\nstable_certificate_names = true\n" * stable_names)
 
 
 def holder_of(mesh, subject, names):
@@ -64,13 +64,13 @@ def holder_of(mesh, subject, names):
 
 @pytest.mark.parametrize("subject", ["/CN={}", "/O=SPIRE", "/"], ids=["own_subjects", "one_subject", "no_subject"])
 def test_clients_that_are_named_only_by_a_uri_have_keys_of_their_own(subject):
-    mesh = with_client_certificates().up()
+    mesh = with_client_certificates(stable_names=True).up()
     clients = [holder_of(mesh, subject.format(name), f"URI:spiffe://pay.example/{name}") for name in ("one", "two")]
     assert [client.ask(key="order-1001").label for client in clients * 2] == ["200", "200", "200 replay", "200 replay"]
 
 
 def test_any_kind_of_name_stands_for_a_missing_subject():
-    mesh = with_client_certificates().up()
+    mesh = with_client_certificates(stable_names=True).up()
     for names in ("DNS:api.shop{0}.example,DNS:shop{0}.example,IP:127.0.0.1", "URI:urn:till:{},DNS:pay.example",
                   "email:{}@pay.example", "IP:192.0.2.{}", "URI:urn:shop:{}", "otherName:msUPN;UTF8:{}@pay"):
         assert [holder_of(mesh, "/", names.format(n)).ask(key=names).label for n in (1, 2)] == ["200", "200"], names
@@ -91,13 +91,12 @@ def test_a_retry_under_a_renewed_certificate_does_not_run():
         assert [holder_of(mesh, subject, names).ask(key=f"pay-{n}").status for names in versions] == [200, 409], versions
 
 
-@pytest.mark.open_bug("a certificate that keeps none of its names looks like another client's")
 def test_a_retry_under_a_wholly_renamed_certificate_does_not_run():
+    """It may as well be another client's first payment, so it is not told that it ran."""
     mesh = with_client_certificates().up()
-    for names in ("DNS:old", "DNS:new", "DNS:new"):
-        assert holder_of(mesh, "/", names).ask(key="pay").label != "200 replay"
-    with excused_if(mesh.runs("pay") == 2):
-        assert mesh.runs("pay") == 1
+    labels = [holder_of(mesh, "/", names).ask(key="pay").label for names in ("DNS:old", "DNS:new", "DNS:new")]
+    assert labels == ["200", "409 key_in_use", "409 key_in_use"]
+    assert mesh.runs("pay") == 1
 
 
 def test_certificates_that_share_their_keys_share_no_answer():

@@ -24,6 +24,10 @@ TEST(Chains, AFirstStepDecidesTheMoveAndWhatAMisfitIsTold) {
   const auto for_anyone = saying({.for_anyone = "bare"});
   const std::vector<Row> rows = {
       {"a success", {.status = 200}, Kind::stop, mismatch},
+      {"a follower's success",
+       {.status = 200, .read_redirect = saying({.is_to_a_follower = true})},
+       Kind::stop,
+       off_chain},
       {"not modified", {.status = 304}, Kind::stop, mismatch},
       {"an error", {.status = 500}, Kind::stop, mismatch},
       {"running", {.is_running = true}, Kind::stop, mismatch},

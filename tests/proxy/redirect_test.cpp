@@ -61,6 +61,26 @@ TEST(Redirects, ANewSpellingOfTheTargetMustBeUsed) {
   EXPECT_FALSE(leads("?a=%31", "/v1/pay?%61=1"));
 }
 
+TEST(Redirects, OneThatOnlyRemovesDotSegmentsIsFollowedWithoutThem) {
+  for (const char* dotted : {"/v1/orders/../pay?a=1", "/v1/./pay?a=1"}) {
+    const Head request{.method = "POST", .target = dotted, .fields = {{"Host", "pay.example"}}};
+    const Answer answer{.head = {.status = 307, .fields = {{"Location", "/v1/pay?a=1"}}}};
+    const std::string stored = encode_stored(&answer, std::nullopt, &request).value();
+    EXPECT_TRUE(read_redirect(stored, {"pay.example", "/v1/pay?a=1"}).is_followed) << dotted;
+    EXPECT_FALSE(read_redirect(stored, {"pay.example", dotted}).is_followed) << dotted;
+    EXPECT_FALSE(read_redirect(stored, {"pay.example", "/v1/pay?a=1", "", true}).is_followed) << dotted;
+  }
+}
+
+TEST(Redirects, AFollowersAnswerSaysSoAndIsStillReplayed) {
+  const Answer answer = make_answer(200, "text/plain", "paid");
+  std::string stored = encode_stored(&answer, std::nullopt).value();
+  EXPECT_FALSE(read_redirect(stored, {"pay.example", "/old"}).is_to_a_follower);
+  mark_as_followers(stored);
+  EXPECT_TRUE(read_redirect(stored, {"pay.example", "/old"}).is_to_a_follower);
+  EXPECT_EQ(decode_stored(stored).answer.value().body, "paid");
+}
+
 TEST(Redirects, WhatMayRetryAnEarlierStepNeedsANewCookie) {
   const std::vector<Field> fields{{"Location", "/start"}, {"Set-Cookie", "new=2"}};
   EXPECT_TRUE(read(fields, {"pay.example", "/v1/pay?a=1"}).may_be_retry);

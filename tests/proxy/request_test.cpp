@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "proxy/http/forwarding.hpp"
 #include "proxy/http/parser.hpp"
 
 namespace seawall::proxy {
@@ -43,6 +44,9 @@ TEST(Request, AmbiguousFramingIsRefused) {
            "Transfer-Encoding: chunked\r\n\r\n10000000000000001\r\nx\r\n0\r\n\r\n"s,
            "Transfer-Encoding: chunked\r\n\r\n-1\r\nx\r\n0\r\n\r\n"s,
            "Host: b\r\n\r\n"s,
+           "Content-Length: 5\r\nTransfer_Encoding: chunked\r\n\r\n0\r\n\r\n"s,
+           "transfer.encoding: chunked\r\n\r\n"s,
+           "Content-Length: 1\r\nCONTENT_LENGTH: 0\r\n\r\nx"s,
        }) {
     EXPECT_FALSE(accepted("POST / HTTP/1.1\r\nHost: a\r\n" + rest)) << rest;
   }
@@ -94,6 +98,56 @@ TEST(Request, AHostIsNoLongerThanANameAndAPort) {
   EXPECT_TRUE(accepted("GET / HTTP/1.1\r\nHost: " + longest + "\r\n\r\n"));
   EXPECT_FALSE(accepted("GET / HTTP/1.1\r\nHost: a" + longest + "\r\n\r\n"));
   EXPECT_FALSE(accepted("GET http://a" + longest + "/ HTTP/1.1\r\nHost: a\r\n\r\n"));
+}
+
+TEST(Request, AHostIsANameOrAnAddressAndAPort) {
+  const auto is_taken = [](const std::string& host) {
+    const bool as_field = accepted("GET / HTTP/1.1\r\nHost: " + host + "\r\n\r\n").has_value();
+    EXPECT_EQ(accepted("GET http://" + host + "/ HTTP/1.1\r\nHost: a\r\n\r\n").has_value(), as_field) << host;
+    return as_field;
+  };
+  for (const char* host : {"a", "Pay.example.", "my_shop.example:443", "a:", "192.0.2.1:80", "7",
+                           "[2001:db8::1]", "[::ffff:192.0.2.1]:443"})
+    EXPECT_TRUE(is_taken(host)) << host;
+  for (const char* host : {"[a.example]", "[a.example]:443", "[a.example:443]", "[192.0.2.1]", "a]", "[::1]a",
+                           "[::1", "a:b", "a:.b.example", "a:1:2", "::1", ":80", "a..", "a..b", ".a", "."})
+    EXPECT_FALSE(is_taken(host)) << host;
+}
+
+TEST(Request, WhatOnlyAProxyMaySayIsRemovedInAnySpelling) {
+  const auto passes = [](const std::string& name) {
+    return accepted("GET / HTTP/1.1\r\nHost: a\r\n" + name + ": /x\r\n\r\n").value().find(name) != nullptr;
+  };
+  for (const std::string& name :
+       {"SCRIPT_NAME"s, "Path.Info"s, "x-script-name"s, "Remote_User"s, std::string(70, 'x') + "-Forwarded"})
+    EXPECT_FALSE(passes(name)) << name;
+  for (const char* name : {"api_key", "X.Shop", "content_type", "Script-Name-Hash"})
+    EXPECT_TRUE(passes(name)) << name;
+}
+
+TEST(Request, SomeSchemesLogTheConnectionIn) {
+  const auto logs_in = [](const char* name, const char* value) {
+    return logs_in_connection({.fields = {{name, value}}});
+  };
+  EXPECT_TRUE(logs_in("Authorization", "NTLM TlRMTVNTUAAD"));
+  EXPECT_TRUE(logs_in("proxy-authorization", "negotiate\tYIIG"));
+  EXPECT_FALSE(logs_in("Authorization", "Bearer aNTLMb"));
+  EXPECT_FALSE(logs_in("X-Scheme-Wanted", "NTLM"));
+}
+
+TEST(AnswerHeads, ASpaceBeforeAColonAndAControlByteAreTidied) {
+  for (const char* fields : {"X-Receipt : 7 8\r\nContent-Length: 4", "X-Receipt: 7 8\r\nContent-Length\t: 4",
+                             "X-Receipt: 7\x01"
+                             "8\r\nContent-Length: 4"}) {
+    Parser parser = Parser::for_answer("POST");
+    parser.feed("HTTP/1.1 200 OK\r\n"s + fields + "\r\n\r\npaid");
+    ASSERT_TRUE(parser.done()) << fields;
+    EXPECT_EQ(*parser.head().find("X-Receipt"), "7 8");
+    EXPECT_EQ(parser.body(), "paid");
+  }
+  Parser parser = Parser::for_answer("POST");
+  parser.feed("HTTP/1.1 200 OK\r\nContent-Length: 4\r\nContent-Length : 5\r\n\r\npaid.");
+  EXPECT_TRUE(parser.failed());
 }
 
 TEST(Request, AnAbsoluteTargetNamesTheHost) {

@@ -19,6 +19,17 @@ TEST(PathReadings, AHostAFragmentAndAnEscapedParameterEachAddOne) {
   EXPECT_THAT(readings_of_path("/a%3Bx%2Fb"), UnorderedElementsAre("/a;x/b/", "/a/b/"));
 }
 
+TEST(PathReadings, ASpaceOfLatin1AtTheEndAddsOne) {
+  EXPECT_THAT(readings_of_path("/a\x85\xa0"), UnorderedElementsAre("/a/", "/a\x85\xa0/"));
+  EXPECT_THAT(readings_of_path("/caf\xc3\xa9"), UnorderedElementsAre("/caf\xc3\xa9/"));
+}
+
+TEST(PathReadings, ThereAreNoneWithAControlCharacter) {
+  for (const char* target : {"/a%0A", "/a%00.png", "/a%09b"})
+    EXPECT_THAT(readings_of_path(target), testing::IsEmpty()) << target;
+  EXPECT_THAT(readings_of_path("/a?b=%0A"), UnorderedElementsAre("/a/"));
+}
+
 TEST(PathReadings, ThereAreNoneIfAnyClimbs) {
   for (const char* target : {"/a/../b", "/a#/../b", "/a/..%3b/b", "/a;%2f../b"})
     EXPECT_THAT(readings_of_path(target), testing::IsEmpty()) << target;

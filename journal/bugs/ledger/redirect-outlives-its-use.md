@@ -7,6 +7,6 @@
 **Fix.** A request that follows a redirect which its present scope lacks marks the ended uses of the scope that has it, at each renewal and with its outcome.
 Another service's redirect counts only if it was for the same host. Otherwise a service that always redirects to the moved host would keep its old use for good.
 
-**Left,** from reading: the 422 remains for such a redirect between hosts, or if the follower's gateway dies before its first renewal.
+That left [a redirect between hosts](redirect-between-moved-hosts.md).
 
 **Test.** `from_before_a_move` in tests/faults/test_kept_uses.py.

@@ -31,4 +31,4 @@ Nothing that the first mesh wrote is left. Refusing both keeps payments from eve
 Only the authority knows whether A and B are one client's. The second history has no fault in it, and 0.4.0 serves it (`any_kind_of_name_stands_for`).
 Refusing both lets any merchant keep another's payments from the origin for an hour, by chance or by sending its next keys first. Nor has the refusal any safe advice: "use a new key" charges the first client twice, and "it ran" acknowledges a payment that the origin never got.
 
-A random UUID or the same key pair rules the second history out, and such a retry [is refused](../../bugs/ledger/certificates-keys-cannot-be-found.md).
+The refusal is still the smaller harm, so [it is now the default](renamed-certificates.md).

@@ -20,7 +20,4 @@ struct Account {
 
 std::vector<Account> accounts_of(const proxy::Query& query, const TraitKey& key);
 
-/// Compares headers' names. CGI and its heirs read an underscore as a dash.
-bool reads_as(std::string_view name, std::string_view other);
-
 }  // namespace seawall::gateway

@@ -2,6 +2,7 @@
 
 #include "gateway/shard/redirect_trace.hpp"
 #include "ledger/claim/holds.hpp"
+#include "proxy/keys/stored_answer.hpp"
 
 namespace seawall::gateway {
 namespace {
@@ -178,6 +179,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
 
   void report_answered(int status, std::optional<std::string> stored) override {
     report_received();
+    if (stored && follows_redirect_) proxy::mark_as_followers(*stored);
     if (claim_) claim_->complete(stored, status, request_.source.value);
     if (redirect_ && stored) redirect_->set_answer(std::move(*stored));
     close();
@@ -246,6 +248,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     admitter_.ledger_.claim(request, claiming_.emplace().guard([this](ledger::Decision decision) {
       claiming_.reset();
       claim_ = std::move(decision.claim);
+      follows_redirect_ = decision.follows_redirect;
       is_open_ ? on_claim(std::move(decision)) : hold_early_claim();
     }));
   }
@@ -400,6 +403,7 @@ class RequestAdmitter::Case final : public proxy::Ticket {
   std::shared_ptr<ledger::Holds> holds_;  ///< From its first claim.
   std::optional<Lifetime> claiming_;
   std::optional<ledger::Claim> claim_;
+  bool follows_redirect_ = false;
   Instant deadline_;
   std::optional<int> key_unused_by_;  ///< An answer's status.
   std::optional<RedirectTrace> redirect_;

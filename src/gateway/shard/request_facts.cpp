@@ -7,6 +7,7 @@ namespace seawall::gateway {
 namespace {
 
 using proxy::Field;
+using proxy::reads_as;
 using Kind = rules::RequestField::Kind;
 
 auto named(std::string_view name) {
@@ -22,6 +23,12 @@ bool is_always_added(std::string_view name) {
 /// Rules on these are about the handshake, of which a client's own header says nothing.
 bool is_of_certificate(std::string_view name) {
   return name == "client-cert" || name == "client-cert-subject";
+}
+
+/// Many frameworks take such a field's value for the method.
+bool overrides_method(std::string_view name) {
+  return reads_as(name, "X-HTTP-Method-Override") || reads_as(name, "X-HTTP-Method") ||
+         reads_as(name, "X-Method-Override");
 }
 
 /// As against one that only goes because its client has named it in Connection.
@@ -53,7 +60,7 @@ bool RequestFacts::meet(const Condition& condition, bool allows) {
     case Kind::service:
       return fits_name(query_.service) || std::ranges::any_of(query_.former_names, fits_name);
     case Kind::method:
-      return fits(absl::AsciiStrToUpper(query_.head->method));
+      return has_method(condition.value, allows);
     case Kind::from:
       return condition.source.contains(query_.client);
     case Kind::account:
@@ -69,6 +76,17 @@ bool RequestFacts::meet(const Condition& condition, bool allows) {
       return lacks_header(condition.field.header, allows);
   }
   return false;
+}
+
+bool RequestFacts::has_method(std::string_view pattern, bool allows) const {
+  const auto decides = [&](const std::string& method) {
+    return rules::matches_pattern(pattern, absl::AsciiStrToUpper(method)) != allows;
+  };
+  const auto override_decides = [&](const Field& field) {
+    return overrides_method(field.name) && decides(field.value);
+  };
+  return (decides(query_.head->method) || std::ranges::any_of(query_.head->fields, override_decides)) !=
+         allows;
 }
 
 bool RequestFacts::has_header(std::string_view name, std::string_view pattern, bool allows) const {

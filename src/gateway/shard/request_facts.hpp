@@ -33,6 +33,7 @@ class RequestFacts {
   [[nodiscard]] bool was_sent(const auto& is_wanted) const {
     return std::ranges::any_of(kept_, is_wanted) || std::ranges::any_of(removed_, is_wanted);
   }
+  [[nodiscard]] bool has_method(std::string_view pattern, bool allows) const;
   [[nodiscard]] bool has_header(std::string_view name, std::string_view pattern, bool allows) const;
   [[nodiscard]] bool lacks_header(std::string_view name, bool allows) const;
   [[nodiscard]] std::uint64_t digest_of_header(std::string_view name) const;

@@ -1,13 +1,21 @@
 #include "ledger/keys/chain.hpp"
 
 namespace seawall::ledger {
+namespace {
+
+// An answer that cannot be read may have been a redirect too.
+bool may_be_of_a_chain(const Step& step, const Destination& destination) {
+  return !step.status || sends_elsewhere(step.status) ||
+         (step.read_redirect && step.read_redirect(destination).is_to_a_follower);
+}
+
+}  // namespace
 
 Move judge_step(Walk& walk, const Step& step) {
   using enum Move::Kind;
   if (step.is_running) return {stop};
   const bool has_same_content = step.verdict != Verdict::mismatch;
-  // An answer that cannot be read may have been a redirect too.
-  if (walk.as_misfit == Verdict::mismatch && (!step.status || sends_elsewhere(step.status)))
+  if (walk.as_misfit == Verdict::mismatch && may_be_of_a_chain(step, walk.destination))
     walk.as_misfit = Verdict::off_chain;
   if (walk.steps == kMaxRedirects) return {stop};
   if (!may_be_followed(step.status))

@@ -1,7 +1,5 @@
 #include "ledger/keys/footprint.hpp"
 
-#include <absl/strings/ascii.h>
-
 #include "ledger/claim/claimant.hpp"
 
 namespace seawall::ledger {
@@ -53,79 +51,59 @@ bool is_a_strangers(const Trail& trail, const KeyEditions& editions, const KeyEd
          });
 }
 
-using IsMeant = std::function<bool(const Trail&)>;
+/// What a request is told if the attempt behind a footprint was answered. Verdict::proceed passes it over.
+using Weigh = std::function<Verdict(const Trail&)>;
 
-// Under a name that the request still has, it has sought its own account's key already.
-IsMeant meant_by(Whose whose, Claimant& claimant, const KeyedRequest& request) {
+// Under a name that the request still has, it has sought its own account's key already. Under any other, only
+// an equal key pair shows whose request that was.
+Weigh weigher(Whose whose, Claimant& claimant, const KeyedRequest& request) {
   const Keyring& keyring = claimant.keyring();
-  if (whose == Whose::anyones)
-    return [host = host_of(keyring, request)](const Trail& other) { return other.host == host; };
+  if (whose == Whose::anyones) {
+    return [host = host_of(keyring, request)](const Trail& other) {
+      return other.host == host ? Verdict::answer_withheld : Verdict::proceed;
+    };
+  }
   std::set<Trail::Digest> names;
   for (const KeyHolder& holder : request.holders) names.insert(digest_of(keyring, request.key, holder.name));
-  return [names, own = trail_of(keyring, request), is_unique = looks_random(request.key),
-          &editions = claimant.editions(), edition = claimant.editions().admit(request)](const Trail& other) {
-    return other.host == own.host && !names.contains(other.name) &&
-           (is_unique || other.public_key == own.public_key) && !is_a_strangers(other, editions, edition);
+  return [names, own = trail_of(keyring, request), &editions = claimant.editions(),
+          edition = claimant.editions().admit(request)](const Trail& other) {
+    if (other.host != own.host || names.contains(other.name) || is_a_strangers(other, editions, edition))
+      return Verdict::proceed;
+    if (other.public_key == own.public_key) return Verdict::answer_withheld;
+    return edition != nullptr && edition->stable_certificate_names ? Verdict::proceed : Verdict::in_use;
   };
 }
 
+using Leads = std::map<Key, Verdict>;
+
 /// The keys that those footprints lead to, but for the request's own.
-std::set<Key> keys_behind(const Attempts& footprints, const std::vector<Key>& own, const IsMeant& is_meant) {
-  std::set<Key> keys;
+Leads keys_behind(const Attempts& footprints, const std::vector<Key>& own, const Weigh& weigh) {
+  Leads leads;
   for (const Attempt& footprint : footprints) {
     std::string_view binding = footprint.binding();
     const std::optional<Trail> trail = take<Trail>(binding);
-    if (trail && footprint.holds_key() && is_meant(*trail)) keys.insert(trail->claimed);
+    const Verdict verdict = trail && footprint.holds_key() ? weigh(*trail) : Verdict::proceed;
+    if (verdict != Verdict::proceed) leads.emplace(trail->claimed, verdict);
   }
-  for (const Key& key : own) keys.erase(key);
-  return keys;
+  for (const Key& key : own) leads.erase(key);
+  return leads;
 }
 
 // An operator may have freed them.
-void refuse_if_held(Claimant& claimant, std::set<Key> keys, OnFootprints on_verdict) {
-  if (keys.empty()) return on_verdict(Verdict::proceed);
-  const Key key = keys.extract(keys.begin()).value();
-  claimant.look_up(
-      key, [&claimant, keys = std::move(keys), on_verdict = std::move(on_verdict)](const Finding& finding) {
-        if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
-        const Attempt* leading = leading_attempt(finding.rivals);
-        if (leading == nullptr) return refuse_if_held(claimant, keys, on_verdict);
-        if (!leading->is_open()) return on_verdict(Verdict::answer_withheld);
-        on_verdict(claimant.running_at(finding.rivals) ? Verdict::running : Verdict::outcome_lost);
-      });
-}
-
-bool fits_form(char c, char form) {
-  // Versions 3 and 5 are digests of a name.
-  const std::string_view allowed = form == 'V'   ? "1467"
-                                   : form == 'N' ? "89ab"
-                                   : form == 'x' ? "0123456789abcdef"
-                                                 : "-";
-  return allowed.find(absl::ascii_tolower(c)) != std::string_view::npos;
-}
-
-// A counter that is padded to look like a UUID is not.
-bool is_varied(std::string_view text) {
-  return std::set(text.begin(), text.end()).size() >= 8;
+void refuse_if_held(Claimant& claimant, Leads leads, OnFootprints on_verdict) {
+  if (leads.empty()) return on_verdict(Verdict::proceed);
+  const auto lead = leads.extract(leads.begin());
+  claimant.look_up(lead.key(), [&claimant, if_answered = lead.mapped(), leads = std::move(leads),
+                                on_verdict = std::move(on_verdict)](const Finding& finding) {
+    if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
+    const Attempt* leading = leading_attempt(finding.rivals);
+    if (leading == nullptr) return refuse_if_held(claimant, leads, on_verdict);
+    if (!leading->is_open()) return on_verdict(if_answered);
+    on_verdict(claimant.running_at(finding.rivals) ? Verdict::running : Verdict::outcome_lost);
+  });
 }
 
 }  // namespace
-
-bool looks_random(std::string_view key) {
-  const auto is_digit_at = [&](size_t at) { return at < key.size() && absl::ascii_isxdigit(key[at]); };
-  for (const std::string_view form :
-       {"xxxxxxxx-xxxx-Vxxx-Nxxx-xxxxxxxxxxxx", "xxxxxxxxxxxxVxxxNxxxxxxxxxxxxxxx"}) {
-    for (size_t at = 0; at + form.size() <= key.size(); ++at) {
-      // Without its dashes, it could be any part of a longer number or digest.
-      const bool stands_out = form.find('-') != std::string_view::npos ||
-                              ((at == 0 || !is_digit_at(at - 1)) && !is_digit_at(at + form.size()));
-      if (stands_out && std::ranges::equal(key.substr(at, form.size()), form, fits_form) &&
-          is_varied(key.substr(at, form.size())))
-        return true;
-    }
-  }
-  return false;
-}
 
 bool leads_to(const Attempt& footprint, const Key& key) {
   return footprint.holds_key() && footprint.binding().starts_with(as_text(key));
@@ -139,11 +117,11 @@ Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::ve
   Attempt footprint = claimant.new_record(keyring.footprint_of(keyring.binding_of(request)));
   footprint.set_binding(binding);
 
-  const IsMeant is_renamed = meant_by(Whose::former_names, claimant, request);
-  const auto on_finding = [&claimant, keys = std::move(keys), is_renamed,
+  const Weigh weigh = weigher(Whose::former_names, claimant, request);
+  const auto on_finding = [&claimant, keys = std::move(keys), weigh,
                            on_verdict = std::move(on_verdict)](const Finding& finding) {
     if (!finding.is_stored || !finding.majority_heard) return on_verdict(Verdict::unavailable);
-    refuse_if_held(claimant, keys_behind(finding.rivals, keys, is_renamed), on_verdict);
+    refuse_if_held(claimant, keys_behind(finding.rivals, keys, weigh), on_verdict);
   };
   claimant.owner().settle({footprint}, footprint.state);
   claimant.owner().read_back(footprint, on_finding, Clock::now(), true);
@@ -153,10 +131,10 @@ Attempt leave_footprint(Claimant& claimant, const KeyedRequest& request, std::ve
 
 void seek_footprint(Claimant& claimant, Whose whose, const KeyedRequest& request, std::vector<Key> keys,
                     OnFootprints on_verdict) {
-  const auto on_finding = [&claimant, keys = std::move(keys), is_meant = meant_by(whose, claimant, request),
+  const auto on_finding = [&claimant, keys = std::move(keys), weigh = weigher(whose, claimant, request),
                            on_verdict = std::move(on_verdict)](const Finding& finding) {
     if (!finding.majority_heard) return on_verdict(Verdict::unavailable);
-    refuse_if_held(claimant, keys_behind(finding.rivals, keys, is_meant), on_verdict);
+    refuse_if_held(claimant, keys_behind(finding.rivals, keys, weigh), on_verdict);
   };
   claimant.look_up(claimant.keyring().footprint_of(claimant.keyring().binding_of(request)), on_finding);
 }

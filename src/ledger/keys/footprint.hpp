@@ -10,9 +10,6 @@ namespace seawall::ledger {
 
 class Claimant;
 
-/// Whether it holds a UUID of a kind that two clients would not both choose.
-bool looks_random(std::string_view key);
-
 bool leads_to(const Attempt& footprint, const Key& key);
 
 /// Verdict::proceed unless the request may have run under a certificate whose names it lacks.

@@ -74,6 +74,7 @@ void KeyEditions::configure(const config::MeshConfig& mesh, const std::string& o
                .own_names = {service.name},
                .origin = origin_id(origin),
                .repeat_lost = config::key_settings(mesh, service.name).repeat_lost,
+               .stable_certificate_names = config::key_settings(mesh, service.name).stable_certificate_names,
                .is_present = true};
     const std::string& former_name = edition.scopes.back().service;
     if (std::ranges::count(mesh.services, former_name, &config::Service::name) == 0)

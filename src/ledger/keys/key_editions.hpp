@@ -22,6 +22,7 @@ class KeyEditions {
     std::set<std::string, std::less<>> own_names;  ///< Its name, and a former one that no other service has.
     OriginId origin;                               ///< Whose applications it sends to.
     bool repeat_lost = false;
+    bool stable_certificate_names = false;
     bool is_present = false;
     bool conflicts = false;
     bool was_used = false;

@@ -21,6 +21,7 @@ Decision combine(Decision present, Decision earlier) {
       (earlier.verdict == Verdict::replay && present.verdict != Verdict::replay);
   if (earlier_knows_more && !earlier.claim) return earlier;
   if (present.claim) present.claim->join(std::move(*earlier.claim));
+  present.follows_redirect |= earlier.follows_redirect;
   return present;
 }
 

@@ -114,7 +114,7 @@ std::string typed_key(const http::Json& fields) {
   if (!line.empty() && (absl::ascii_isblank(line.front()) || absl::ascii_isblank(line.back())))
     throw InputError("the key begins or ends with a space; if that is part of it, put it in double quotes");
   const std::string_view key = without_quotes(line);
-  if (key.empty() || key.size() > kMaxKeyBytes) throw InputError("a key has 1 to {} bytes", kMaxKeyBytes);
+  if (!has_length_of_key(key)) throw InputError("a key has 1 to {} characters", kMaxKeyCharacters);
   return std::string(key);
 }
 

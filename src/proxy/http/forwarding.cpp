@@ -1,5 +1,7 @@
 #include "proxy/http/forwarding.hpp"
 
+#include <absl/container/fixed_array.h>
+
 #include <array>
 #include <charconv>
 
@@ -39,16 +41,14 @@ bool describes_client(const Field& field) {
                                                        "x-true-ip",
                                                        "x-url-scheme",
                                                        "x-vercel-ip-"});
-  // CGI and its heirs read any punctuation in a name as '-', and make of Proxy the variable that redirects
-  // their own calls. An application that echoed Seawall-Not-Run would free the key of a request that ran.
-  std::array<char, 64> letters;
-  const Text name(
-      letters.begin(),
-      std::ranges::transform(Text(field.name).substr(0, letters.size()), letters.begin(), [](char c) {
-        return absl::ascii_isalnum(c) ? absl::ascii_tolower(c) : '-';
-      }).out);
-  return name == "proxy" || name == "x-scheme" || name == "x-original-for" || name == "seawall-not-run" ||
-         name == "seawall-request-id" ||
+  // CGI makes of Proxy the variable that redirects an application's own calls. One that echoed
+  // Seawall-Not-Run would free the key of a request that ran.
+  static constexpr auto kNames =
+      std::to_array<Text>({"path-info", "proxy", "remote-user", "script-name", "seawall-not-run",
+                           "seawall-request-id", "x-original-for", "x-scheme", "x-script-name"});
+  absl::FixedArray<char, 64> letters(field.name.size());
+  const Text name(letters.begin(), std::ranges::transform(field.name, letters.begin(), folded).out);
+  return std::ranges::count(kNames, name) > 0 ||
          std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||
          std::ranges::any_of(kParts, [&](Text part) { return name.find(part) != Text::npos; });
 }
@@ -75,6 +75,15 @@ void begin_next_hop(Head& request) {
 
 bool asks_for_websocket(const Head& request) {
   return request.find("Upgrade") != nullptr;
+}
+
+bool logs_in_connection(const Head& request) {
+  return std::ranges::any_of(request.fields, [](const Field& field) {
+    if (!ends_ignoring_case(field.name, "Authorization")) return false;
+    const std::string_view start = std::string_view(field.value).substr(0, field.value.find_first_of(" \t"));
+    const auto has = [&](std::string_view scheme) { return contains_ignoring_case(start, scheme); };
+    return has("NTLM") || has("Negotiate") || has("Nego2") || has("Kerberos");
+  });
 }
 
 bool count_hop(Head& request) {

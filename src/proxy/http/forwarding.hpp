@@ -15,6 +15,9 @@ void begin_next_hop(Head& request);
 /// After begin_next_hop().
 bool asks_for_websocket(const Head& request);
 
+/// Whether a server may take every later request on its connection for the same user's, as under NTLM.
+bool logs_in_connection(const Head& request);
+
 /// Counts Max-Forwards down. False if the request may go no further.
 bool count_hop(Head& request);
 Answer answer_at_last_hop(const Head& request);

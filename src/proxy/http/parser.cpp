@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/beast/http/basic_parser.hpp>
 #include <boost/beast/http/error.hpp>
+#include <ranges>
 
 namespace seawall::proxy {
 
@@ -10,9 +11,22 @@ namespace {
 
 namespace beast = boost::beast;
 
+bool is_control(char c) {
+  return (static_cast<unsigned char>(c) < ' ' && c != '\t') || c == '\x7f';
+}
+
+/// The spaces and tabs between a field's name and its colon.
+std::string_view gap_before_colon(std::string_view line) {
+  const size_t colon = line.find(':');
+  if (colon == std::string_view::npos) return {};
+  const std::string_view name = line.substr(0, colon);
+  return name.substr(name.find_last_not_of(" \t") + 1);
+}
+
 /// An application's head may have what RFC 9112 lets a recipient put up with: bare line feeds, folded lines,
-/// no space after the status, a repeated length, or a length beside chunks. To refuse it would lose the
-/// answer to a request that has run, and the client gets a head that is written anew.
+/// control bytes in values, no space after the status or one before a colon, a repeated length, or a length
+/// beside chunks. To refuse it would lose the answer to a request that has run, and the client gets a head
+/// that is written anew.
 std::string tidied_answer_head(std::string_view head) {
   std::vector<std::string> lines;
   while (!head.empty()) {
@@ -24,6 +38,11 @@ std::string tidied_answer_head(std::string_view head) {
     } else {
       lines.emplace_back(line);
     }
+  }
+  for (std::string& line : lines | std::views::drop(1)) {
+    if (const std::string_view gap = gap_before_colon(line); !gap.empty())
+      line.erase(gap.data() - line.data(), gap.size());
+    std::replace_if(std::ranges::find(line, ':'), line.end(), is_control, ' ');
   }
   if (lines[0].size() == std::string_view("HTTP/1.1 200").size()) lines[0] += ' ';
   const bool is_chunked = std::ranges::any_of(
@@ -81,7 +100,7 @@ bool may_be_trailer(std::string_view name) {
                                                                  "Trailer",
                                                                  "Transfer-Encoding",
                                                                  "Upgrade"};
-  return std::ranges::none_of(kHeadOnly, [&](std::string_view one) { return same_ignoring_case(one, name); });
+  return std::ranges::none_of(kHeadOnly, [&](std::string_view one) { return reads_as(one, name); });
 }
 
 class Parser::Core {
@@ -143,7 +162,8 @@ class Parser::Core {
       if (!is_request_) {
         if (starts_ignoring_case(line, "Content-Length:") || starts_ignoring_case(line, "Transfer-Encoding:"))
           framings_ += 1 + std::ranges::count(line, ',');
-        is_untidy_ |= is_odd || framings_ > 1 || (is_first && line.size() < sizeof "HTTP/1.1 200 ");
+        is_untidy_ |= is_odd || framings_ > 1 || (is_first && line.size() < sizeof "HTTP/1.1 200 ") ||
+                      !gap_before_colon(line).empty() || std::ranges::count_if(line, is_control) > 1;
       }
       if (!is_empty) continue;
       if (is_first) {  // some clients send an empty line after a body

@@ -8,12 +8,31 @@
 namespace seawall::proxy {
 namespace {
 
+bool is_name(std::string_view text) {
+  return !text.empty() && text[0] != '.' && text.find("..") == std::string_view::npos &&
+         std::ranges::all_of(text, [](char c) {
+           return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_' || c == '~';
+         });
+}
+
+bool is_bracketed_ipv6(std::string_view text) {
+  return text.starts_with('[') && text.ends_with(']') && text.find(':') != std::string_view::npos &&
+         text.find('%') == std::string_view::npos && IpAddress::parse(text.substr(1, text.size() - 2));
+}
+
+/// Servers find other names in anything else: Go, for one, takes the brackets off "[name]".
 bool is_authority(std::string_view text) {
-  constexpr std::string_view kPunctuation = "-._~:[]";
   constexpr size_t kMaxBytes = 261;  // the longest name in the DNS, and a port
-  return !text.empty() && text.size() <= kMaxBytes && std::ranges::all_of(text, [&](char c) {
-    return absl::ascii_isalnum(c) || kPunctuation.find(c) != std::string_view::npos;
-  });
+  const size_t colon = text.find_last_not_of("0123456789");
+  const std::string_view host =
+      colon != std::string_view::npos && text[colon] == ':' ? text.substr(0, colon) : text;
+  return text.size() <= kMaxBytes && (is_name(host) || is_bracketed_ipv6(host));
+}
+
+/// Some servers would frame the body by it, and take the rest for further requests.
+bool respells_framing(const Field& field) {
+  const auto respells = [&](std::string_view name) { return reads_as(field.name, name) && !field.is(name); };
+  return respells("Content-Length") || respells("Transfer-Encoding");
 }
 
 bool is_absolute(std::string_view target) {
@@ -47,6 +66,7 @@ std::optional<Refusal> prepare_request(Head& head, const Sender& sender) {
   if (head.method == "CONNECT") return Refusal::unsupported;
   const size_t hosts = head.count("Host");
   if (hosts > 1 || (hosts == 0 && head.version >= 11)) return Refusal::malformed;
+  if (std::ranges::any_of(head.fields, respells_framing)) return Refusal::malformed;
   begin_next_hop(head);
   if (!make_target_relative(head)) return Refusal::malformed;
   // Without a Host, an application would name itself in redirects.

@@ -23,6 +23,11 @@ class SentFields {
     }
   }
 
+  /// Some servers add them to the head. Like a removed field, one can get a request refused but not allowed.
+  void add_trailers(std::span<const Field> trailers) {
+    removed_.insert(removed_.end(), trailers.begin(), trailers.end());
+  }
+
   [[nodiscard]] std::span<const Field> kept_in(const Head& rewritten) const {
     return std::span(rewritten.fields).first(std::min(kept_, rewritten.fields.size()));
   }

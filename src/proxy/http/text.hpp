@@ -13,6 +13,16 @@ inline bool same_ignoring_case(std::string_view a, std::string_view b) {
   return std::ranges::equal(a, b, {}, absl::ascii_tolower, absl::ascii_tolower);
 }
 
+/// CGI and its heirs read any punctuation in a field's name as '-'.
+inline char folded(char c) {
+  return absl::ascii_isalnum(c) ? absl::ascii_tolower(c) : '-';
+}
+
+/// Whether some server takes the two for the name of one field.
+inline bool reads_as(std::string_view name, std::string_view other) {
+  return std::ranges::equal(name, other, {}, folded, folded);
+}
+
 inline bool starts_ignoring_case(std::string_view text, std::string_view start) {
   return same_ignoring_case(text.substr(0, start.size()), start);
 }

@@ -15,7 +15,7 @@ inline constexpr auto kUsualCredentials = std::to_array<std::string_view>(
 /// Whether any service takes a field of this name for a credential.
 bool is_usual_credential(const Field& field);
 
-/// False for what a client sends that has no token, such as "Bearer null".
+/// False unless it has a word of the client's own. "Bearer null" and a bare scheme have none.
 bool holds_token(const Field& field);
 
 /// The public key within a certificate's DER, or empty.

@@ -117,6 +117,13 @@ std::string KeyPolicy::AccountRule::of(const Head& request, const std::string& h
   return ledger::account_text(ignores_subject ? "" : holder, found, fields.size());
 }
 
+bool KeyPolicy::AccountRule::names_client(const Head& request) const {
+  return std::ranges::any_of(request.fields, [&](const Field& field) {
+    return std::ranges::any_of(fields, [&](const std::string& name) { return field.is(name); }) &&
+           holds_token(field);
+  });
+}
+
 KeyPolicy::KeyPolicy(const wire::KeySettings& settings)
     : key_fields_(to_vector(settings.key_fields())),
       account_{to_vector(settings.account_fields()), settings.ignores_subject()},
@@ -151,8 +158,7 @@ std::string_view KeyPolicy::key_of(const Head& request) const {
 bool KeyPolicy::has_bad_key(const Head& request) const {
   const std::string* name = key_field(request);
   if (name == nullptr) return false;
-  const size_t size = without_quotes(*request.find(*name)).size();
-  return size == 0 || size > ledger::kMaxKeyBytes || request.count(*name) > 1 ||
+  return !ledger::has_length_of_key(without_quotes(*request.find(*name))) || request.count(*name) > 1 ||
          request.has_item("Connection", *name);
 }
 
@@ -210,10 +216,8 @@ void KeyPolicy::set_credentials(Keyed& keyed, const Head& request, const Sender&
   const bool has_own_credential = has_credential([this](const Field& field) {
     return std::ranges::any_of(credential_fields_, [&](const std::string& name) { return field.is(name); });
   });
-  const bool has_account = !keyed.account.empty();
-  const bool had_account = former_service_.empty()
-                               ? has_account
-                               : !former_account_.of(request, first_holder(keyed.holders)).empty();
+  const bool has_account = account_.names_client(request);
+  const bool had_account = former_service_.empty() ? has_account : former_account_.names_client(request);
   const std::string_view address = as_text(sender.address.bytes());
   if (!has_own_credential && !has_account && !had_account) {
     keyed.credential.append(address);
@@ -277,6 +281,15 @@ bool KeyPolicy::may_vary(const Field& field, Names unlisted) const {
   return (std::ranges::any_of(kVaryingFields, is_named) || std::ranges::any_of(kVaryingPrefixes, begins) ||
           std::ranges::any_of(varying_fields_, is_named)) &&
          std::ranges::none_of(unlisted, is_named);
+}
+
+// A signature over the body can only come after it.
+bool KeyPolicy::belongs_in_head(const Field& trailer) const {
+  const auto lists_it = [&](const auto& list) {
+    return std::ranges::any_of(list, [&](std::string_view name) { return reads_as(trailer.name, name); });
+  };
+  return (lists_it(kUsualCredentials) && !trailer.is("Signature")) || lists_it(credential_fields_) ||
+         lists_it(account_.fields) || lists_it(key_fields_);
 }
 
 bool KeyPolicy::declines(const Head& answer) const {

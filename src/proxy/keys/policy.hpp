@@ -30,6 +30,8 @@ class KeyPolicy {
   /// The first field that holds a credential, or else the certificate's subject. Empty without either.
   [[nodiscard]] std::string_view credential_of(const Head& request, const Sender& sender) const;
   [[nodiscard]] std::span<const std::string> credential_fields() const { return credential_fields_; }
+  /// Whether a trailer could hold a key, an account or a credential. Some servers add trailers to the head.
+  [[nodiscard]] bool belongs_in_head(const Field& trailer) const;
   /// Whether the application says by this answer that it did not carry the request out.
   [[nodiscard]] bool declines(const Head& answer) const;
 
@@ -42,6 +44,8 @@ class KeyPolicy {
 
     /// `holder` names the client's certificate, or is empty.
     [[nodiscard]] std::string of(const Head& request, const std::string& holder) const;
+    /// Whether the request has an account that is more than a placeholder.
+    [[nodiscard]] bool names_client(const Head& request) const;
   };
 
   /// The first of the key fields that the request has, or null if it does not concern the ledger.

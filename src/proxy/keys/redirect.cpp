@@ -113,6 +113,8 @@ std::optional<wire::StoredAnswer::Onward> onward_of(const Head& request, const H
     onward.set_host(to->host);
   } else if (to->spelling != from->spelling) {
     onward.set_spelling(to->spelling);
+  } else if (to->spelling != request.target) {
+    onward.set_undotted_spelling(to->spelling);
   } else if (onward.new_cookies().empty()) {
     return std::nullopt;
   }
@@ -125,7 +127,8 @@ ledger::Redirect weigh_follower(const wire::StoredAnswer::Onward& onward,
   if (!place) return {};
   const std::vector<std::string> cookies = pairs_of(destination.cookies);
   const bool has_cookie = std::ranges::find_first_of(cookies, onward.new_cookies()) != cookies.end();
-  const bool is_respelled = place->spelling == onward.spelling();
+  const bool is_respelled =
+      place->spelling == onward.spelling() || destination.target == onward.undotted_spelling();
   const bool goes_back =
       place->host == onward.from_host() && place->target() == onward.from_target() && !is_respelled;
   const bool may_be_retry = (destination.may_be_retry || goes_back) && !has_cookie;

@@ -26,7 +26,8 @@ std::optional<std::string> encode_stored(const Answer* answer, const std::option
     stored.set_tail_covered_bytes(tail->covered_bytes);
     if (tail->whole_bytes) stored.set_tail_whole_bytes(*tail->whole_bytes);
   }
-  if (answer != nullptr) write_answer(*stored.mutable_message(), *answer, kAnyMethod);
+  if (answer != nullptr && answer->body.size() <= ledger::kMaxStoredBodyBytes)
+    write_answer(*stored.mutable_message(), *answer, kAnyMethod);
   if (answer != nullptr && request != nullptr) {
     if (auto onward = onward_of(*request, answer->head)) *stored.mutable_onward() = std::move(*onward);
   }
@@ -37,6 +38,13 @@ std::optional<std::string> encode_stored(const Answer* answer, const std::option
   if (stored.message().empty() && !tail) return std::nullopt;
   if (!hidden.empty()) stored.mutable_unmasked_message()->swap(*stored.mutable_message());
   return stored.SerializeAsString();
+}
+
+// Protobuf merges messages that are joined, so the answer is not parsed again.
+void mark_as_followers(std::string& bytes) {
+  wire::StoredAnswer mark;
+  mark.set_is_to_a_follower(true);
+  mark.AppendToString(&bytes);
 }
 
 StoredAnswer decode_stored(const std::string& bytes) {
@@ -65,7 +73,7 @@ std::string encode_resolution(int status, const std::string& content_type, std::
   }
   const Answer answer = make_answer(status, content_type, std::move(body));
   auto stored = encode_stored(&answer, std::nullopt);
-  if (!stored) throw InputError("an answer may have {} bytes at most", ledger::kMaxAnswerBytes);
+  if (!stored) throw InputError("an answer may have {} bytes at most", ledger::kMaxStoredBodyBytes);
   return std::move(*stored);
 }
 
@@ -88,7 +96,7 @@ ledger::Redirect read_redirect(const std::string& bytes, const ledger::Destinati
   wire::StoredAnswer stored;
   const auto [answer, tail, hidden] = decode_stored(bytes);
   if (!answer || !stored.ParseFromString(bytes) || !stored.has_onward())
-    return {.may_be_retry = destination.may_be_retry};
+    return {.may_be_retry = destination.may_be_retry, .is_to_a_follower = stored.is_to_a_follower()};
   ledger::Redirect redirect = weigh_follower(stored.onward(), destination);
   if (stored.onward().only_mends_slash() && hidden.empty()) {
     const std::string& location = *answer->head.find("Location");

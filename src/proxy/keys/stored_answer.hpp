@@ -23,6 +23,8 @@ struct StoredAnswer {
 std::optional<std::string> encode_stored(const Answer* answer, const std::optional<TailDigest>& tail,
                                          const Head* request = nullptr,
                                          std::span<const IpAddress> hidden = {});
+/// Notes in a stored answer that its request followed a redirect.
+void mark_as_followers(std::string& bytes);
 /// Empty if it is of a format that this release cannot read.
 StoredAnswer decode_stored(const std::string& bytes);
 

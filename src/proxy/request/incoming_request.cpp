@@ -29,7 +29,21 @@ std::optional<Trouble> IncomingRequest::take_input() {
   if (is_whole() && trailers().empty()) trailers() = stream().take_trailers();
   if (is_whole()) std::erase_if(trailers(), describes_client);
   if (is_whole() && !trailers().empty()) trailers_digest_ = TrailersDigest::of(trailers());
-  return trouble;
+  return trouble ? trouble : check_trailers();
+}
+
+std::optional<Trouble> IncomingRequest::judge_trailers_by(std::shared_ptr<const KeyPolicy> keys) {
+  keys_ = std::move(keys);
+  return check_trailers();
+}
+
+std::optional<Trouble> IncomingRequest::check_trailers() {
+  if (keys_ == nullptr || !is_whole()) return std::nullopt;
+  if (std::ranges::none_of(trailers(), std::bind_front(&KeyPolicy::belongs_in_head, std::move(keys_))))
+    return std::nullopt;
+  // An answer may have begun, and the request go on without them.
+  trailers().clear();
+  return Trouble{Refusal::malformed};
 }
 
 std::optional<Trouble> IncomingRequest::after_read(Io result, size_t bytes) {

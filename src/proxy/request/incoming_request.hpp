@@ -27,6 +27,8 @@ struct Trouble {
 class IncomingRequest {
  public:
   virtual Task<std::optional<Trouble>> read_head() = 0;
+  /// Trailers that belong in the head make it malformed, whether they have come or come later.
+  std::optional<Trouble> judge_trailers_by(std::shared_ptr<const KeyPolicy> keys);
   /// Reads until the body is whole, or longer than kHeldBodyBytes. With `may_be_stream`, one that has not
   /// ended within a moment is taken for a stream of messages, and counts as long.
   Task<std::optional<Trouble>> read_start_of_body(bool may_be_stream = false);
@@ -112,6 +114,7 @@ class IncomingRequest {
 
  private:
   std::optional<Trouble> after_read(Io result, size_t bytes);
+  std::optional<Trouble> check_trailers();
 
   Context& context_;
   Fiber& fiber_;
@@ -125,6 +128,7 @@ class IncomingRequest {
   std::string start_of_body_;
   std::optional<TailHasher> tail_hasher_;
   TrailersDigest trailers_digest_;
+  std::shared_ptr<const KeyPolicy> keys_;  // until it has judged the trailers
   bool is_stream_ = false;
 };
 
