@@ -4,6 +4,6 @@
 
 **Cause.** The check of the authority allowed brackets and colons anywhere.
 
-**Fix.** An authority is a name without empty labels or a bracketed IPv6 address, and at most a port of digits. Anything else gets 400. That also closes `a:.b` and a name with two final dots.
+**Fix.** An authority is a name or a bracketed IPv6 address, and at most a port of digits. Anything else gets 400. That also closes `a:.b` and a name with two final dots.
 
 **Test.** `AHostIsANameOrAnAddressAndAPort`.

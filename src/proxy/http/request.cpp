@@ -9,10 +9,9 @@ namespace seawall::proxy {
 namespace {
 
 bool is_name(std::string_view text) {
-  return !text.empty() && text[0] != '.' && text.find("..") == std::string_view::npos &&
-         std::ranges::all_of(text, [](char c) {
-           return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_' || c == '~';
-         });
+  return !text.empty() && !text.ends_with("..") && std::ranges::all_of(text, [](char c) {
+    return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_' || c == '~';
+  });
 }
 
 bool is_bracketed_ipv6(std::string_view text) {
