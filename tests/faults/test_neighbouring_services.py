@@ -44,7 +44,8 @@ def test_certificates_may_use_equal_keys_beside_a_service_that_asks_for_none():
     authority, merchants = certificate("merchants", authority=True), ["m1", "m2"]
     for name in merchants:
         certificate(name, "merchants")
-    mesh = Mesh(services=[Service("pages", 443, tls="tls", address=SECOND, lines=HOSTS), Service(port=443, tls="tls", lines=f'client_ca = "{authority}"')]).up()
+    mesh = Mesh(services=[Service("pages", 443, tls="tls", address=SECOND, lines=HOSTS), Service(port=443, tls="tls", lines=f'client_ca = "{authority}"')],
+                extra="[gateway.service.payments]\nstable_certificate_names = true\n").up()
     assert [served(mesh, 1, identity=name).ask(key="order").label for name in merchants * 2] == ["200", "200", "200 replay", "200 replay"]
 
 

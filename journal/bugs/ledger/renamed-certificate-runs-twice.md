@@ -6,4 +6,4 @@
 
 **Fix.** It now stops any equal request, with 409 `key_in_use`. `looks_random` is gone. [The decision](../../decisions/ledger/renamed-certificates.md) has the options and the cost.
 
-**Tests.** `wholly_renamed`, in two files. The four tests in which two merchants send equal requests now set `stable_certificate_names`.
+**Tests.** `wholly_renamed`, in two files. The five tests in which two merchants send equal requests now set `stable_certificate_names`.
