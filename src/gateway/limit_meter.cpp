@@ -24,6 +24,10 @@ void LimitMeter::reset(Limit limit) {
   for (auto& slot : slots_) slot.store({}, std::memory_order_relaxed);
 }
 
+void LimitMeter::change(Limit limit) {
+  if (limit_.exchange(limit).period_s != limit.period_s) reset(limit);
+}
+
 std::uint64_t LimitMeter::used(Instant now) const {
   const std::uint32_t tick = tick_at(now);
   std::uint64_t sum = 0;

@@ -29,6 +29,8 @@ class LimitMeter {
   };
 
   void reset(Limit limit);
+  /// It keeps its count if the period stays.
+  void change(Limit limit);
   [[nodiscard]] Limit limit() const { return limit_; }
   [[nodiscard]] std::uint64_t used(Instant now) const;
   [[nodiscard]] bool has_room(Instant now) const { return used(now) < limit().number; }

@@ -1,6 +1,7 @@
 #include "gateway/rule_meters.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 
 namespace seawall::gateway {
@@ -19,7 +20,9 @@ LimitMeter& least_needed(RuleMeters::Set& set, Instant now) {
   for (size_t i = 0; i < set.size(); ++i) {
     const std::uint32_t number = set[i].limit().number;
     if (number == 0) return set[i];
-    candidates[i] = {&set[i], set[i].asked, static_cast<double>(set[i].used(now)) / number};
+    const double share = static_cast<double>(set[i].used(now)) / number;
+    const bool must_stay = share > 0 && (set[i].key & RuleMeters::kPlain) != 0;
+    candidates[i] = {&set[i], set[i].asked, must_stay ? HUGE_VAL : share};
   }
   std::ranges::nth_element(candidates, candidates.begin() + kSpared, std::greater(), &Candidate::asked);
   return *std::ranges::min(std::span(candidates).subspan(kSpared), {}, &Candidate::share).meter;
@@ -43,7 +46,7 @@ LimitMeter& RuleMeters::meter_for(std::uint64_t key, Limit limit, Instant now) {
     if (LimitMeter* taken_meanwhile = find(key)) meter = taken_meanwhile;
     if (meter->key.exchange(key) != key) meter->reset(limit);
   }
-  if (meter->limit() != limit) meter->reset(limit);
+  if (meter->limit() != limit) meter->change(limit);
   meter->asked = now;
   return *meter;
 }

@@ -16,6 +16,12 @@ struct RuleMeters {
     std::atomic<std::uint64_t> refused;
   };
 
+  /// Marks the key of a limit without `per`. Those are few, and no spray of values takes their places.
+  static constexpr std::uint64_t kPlain = std::uint64_t{1} << 63;
+  static constexpr std::uint64_t key_of(std::uint64_t rule, std::uint64_t value, bool is_per_value) {
+    return is_per_value ? (rule ^ value) & ~kPlain : rule | kPlain;
+  }
+
   LimitMeter* find(std::uint64_t key);
   /// Finds it, or takes another's place.
   LimitMeter& meter_for(std::uint64_t key, Limit limit, Instant now);

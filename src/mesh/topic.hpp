@@ -34,6 +34,7 @@ enum class Topic : std::uint8_t {
   addresses = 31,    ///< The gateways' addresses that applications can learn.
   hearsay = 32,      ///< The reservations that a node is hearing.
   unread = 36,       ///< The record of a gateway's unconfirmed requests, which outlasts its reboot.
+  unread_left = 37,  ///< That of a gateway which the receiver replaces.
   renewals = 40,     ///< Of a gateway's lease on its share of the cap.
   testimonies = 41,  ///< The replies to those.
   histories = 44,    ///< What sources and traits have asked for at each gateway.

@@ -58,6 +58,21 @@ def test_the_cap_holds_when_a_dead_gateway_is_deleted():
     assert has_whole_cap(mesh)
 
 
+def test_the_cap_holds_when_the_only_gateway_is_replaced():
+    def replace():
+        mesh.kill("a1")
+        mesh.origins["a"] = ["a2"]
+        mesh.services = [Service(servers=(8080, 8081))]
+        mesh.init()
+        mesh.reload("c-1", "s1")
+        mesh.start("a2")
+    mesh = Mesh(cap=CAP, own_applications=True)
+    server, _ = Server("node"), Server("threads", 8081)
+    freeze_and_edit(mesh.up(), server, "a1", 60, replace, 25)
+    assert fullest_second() <= CAP
+    assert until(lambda: mesh.local("a2")["cap"]["unread"] == 0, 60)
+
+
 def test_the_cap_holds_when_a_gateway_moves_to_another_origin():
     def move():
         mesh.services = [Service(servers=(8080, 8081))]

@@ -40,6 +40,21 @@ TEST(RuleMeters, ASprayOfValuesFreesNoneThatIsAtItsLimit) {
   EXPECT_FALSE(spend(1));
 }
 
+TEST(RuleMeters, ALimitWithoutValuesOutlastsASprayOfSpentOnes) {
+  const auto meters = std::make_unique<RuleMeters>();
+  Instant now;
+  const auto spend = [&](std::uint64_t key, std::uint32_t number) {
+    now += 1s;
+    return meters->meter_for(key, {number, 86400}, now).spend(now);
+  };
+  const std::uint64_t plain = RuleMeters::key_of(0, 0, false);
+  ASSERT_TRUE(spend(plain, 2));
+  for (std::uint64_t value = 0; value < 1000; ++value)
+    ASSERT_TRUE(spend(RuleMeters::key_of(RuleMeters::kPlain, value * RuleMeters::kSets, true), 1));
+  EXPECT_TRUE(spend(plain, 2));
+  EXPECT_FALSE(spend(plain, 2));
+}
+
 TEST(LimitMeter, NoPeriodHoldsMoreThanTheNumberAndFewAreRefusedNeedlessly) {
   std::mt19937_64 random(1);
   for (const std::uint32_t number : {1, 10, 300}) {

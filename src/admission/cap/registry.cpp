@@ -1,6 +1,7 @@
 #include "admission/cap/registry.hpp"
 
 #include "admission/cap/reservations.hpp"
+#include "admission/cap/unread_records.hpp"
 #include "admission/cap/will_file.hpp"
 #include "node/node.hpp"
 
@@ -65,21 +66,10 @@ class Registry {
   Ticker teller_;
 };
 
-void hold_unread_records(mesh::Mesh& mesh) {
-  const auto records = std::make_shared<std::map<config::NodeId, std::string>>();
-  mesh.on_receive(mesh::Topic::unread, [records](const mesh::Peer& from, ByteView sealed) {
-    if (from.role == config::Role::gateway) (*records)[from.id] = as_text(sealed);
-  });
-  mesh.on_session([records, &mesh](const mesh::Peer& peer) {
-    if (peer.role == config::Role::gateway)
-      mesh.send_message(peer.id, mesh::Topic::unread, as_bytes((*records)[peer.id]));
-  });
-}
-
 }  // namespace
 
 std::shared_ptr<Witness> add_registry(node::Node& node) {
-  if (node.self().role != config::Role::gateway) hold_unread_records(node.mesh());
+  if (node.self().role != config::Role::gateway) hold_unread_records(node);
   const auto registry = std::make_shared<Registry>(node);
   node.mesh().on_receive(mesh::Topic::reservations, std::bind_front(&Registry::on_reservation, registry));
   node.mesh().on_receive(mesh::Topic::hearsay, std::bind_front(&Registry::on_hearsay, registry));

@@ -1,5 +1,5 @@
 // Every node's part in the cap: it records the gateways' reservations, and tells each what the others hold.
-// It is a witness to their leases. Sites and controllers also hold copies for gateway/unread_copies.hpp.
+// It is a witness to their leases. Sites and controllers also hold unread_records.hpp.
 #pragma once
 
 #include <memory>

@@ -34,7 +34,7 @@ struct RequestJudge::Rule {
   Action action{};
   std::vector<RequestFacts::Condition> conditions;
   std::optional<rules::RequestField> per;
-  std::uint64_t digest = 0;
+  std::uint64_t digest = 0;  ///< Without its number, so that a limit keeps its count when that changes.
   Limit limit;
   RuleMeters::Counts* counts = nullptr;
 };
@@ -53,11 +53,18 @@ void RequestJudge::set_rules(const wire::RequestRules& rules, const UniqueFd& me
     rules_.push_back({.action = record.rule.action,
                       .conditions = {match.conditions.begin(), match.conditions.end()},
                       .per = match.per,
-                      .digest = key.digest(text),
+                      .digest = key.digest(record.request.text()),
                       .limit = {std::max(record.rule.rate_pps, 1U), match.period_s},
                       .counts = &meters_->counts.at(index)});
   }
-  std::ranges::sort(rules_, {}, [](const Rule& rule) { return std::tuple(rule.action, rule.digest); });
+  std::ranges::sort(rules_, {},
+                    [](const Rule& rule) { return std::tuple(rule.action, rule.digest, rule.limit.number); });
+  // Limits with equal conditions share their meters, so only the lowest spends.
+  for (size_t i = rules_.size(); i-- > 1;) {
+    if (rules_[i].action == Action::limit && rules_[i - 1].action == Action::limit &&
+        rules_[i].digest == rules_[i - 1].digest)
+      rules_[i].action = Action::count;
+  }
   are_stale_ = rules.are_stale();
   are_interim_ = rules.are_interim();
   restricted_accounts_.clear();
@@ -95,7 +102,8 @@ std::optional<proxy::Refusal> RequestJudge::judge(const proxy::Query& query, boo
       const std::uint64_t digest =
           names_certificate(rule.conditions, query, key_) ? std::rotl(rule.digest, 1) : rule.digest;
       const auto has_room = [&](std::uint64_t value) {
-        LimitMeter& meter = meters_->meter_for(digest ^ value, rule.limit, now);
+        LimitMeter& meter =
+            meters_->meter_for(RuleMeters::key_of(digest, value, rule.per.has_value()), rule.limit, now);
         limits.emplace_back(&rule, &meter);
         return meter.has_room(now);
       };

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "admission/cap.pb.h"
 #include "identity/profile.hpp"
 
 namespace seawall::gateway {
@@ -16,6 +17,10 @@ using Connections = proxy::Orphans::Connections;
 constexpr size_t kHoldersOfEachRole = 2;
 constexpr size_t kMostSettledRuns = 16;
 constexpr Duration kPeriod = 10ms;
+
+std::string binding_of(const std::string& gateway) {
+  return "unconfirmed requests of " + gateway;
+}
 
 void add_connections(UnreadRecord& record, const Connections& connections) {
   std::map<std::pair<IpAddress, Endpoint>, UnreadRecord::Connections*> groups;
@@ -49,7 +54,6 @@ UnreadCopies::UnreadCopies(node::Node& node, admission::Custody& custody,
       custody_(custody),
       unconfirmed_requests_(unconfirmed_requests),
       keyring_(ledger::Keyring::load(node.directories().config / identity::files::kLedgerKey)),
-      binding_("unconfirmed requests of " + node.self().name),
       settled_file_(node.directories().state / "settled-runs"),
       telling_(node.loop(), kPeriod, std::bind_front(&UnreadCopies::tell, this)) {
   record_.set_boot(custody.unread_file().boot());
@@ -59,6 +63,8 @@ UnreadCopies::UnreadCopies(node::Node& node, admission::Custody& custody,
   unconfirmed_requests.inherit(permits_for(custody.unread_file().get()));
   unconfirmed_requests.on_listing(lifetime_.guard(std::bind_front(&UnreadCopies::note, this)));
   node.mesh().on_receive(mesh::Topic::unread, lifetime_.guard(std::bind_front(&UnreadCopies::hear, this)));
+  node.mesh().on_receive(mesh::Topic::unread_left,
+                         lifetime_.guard(std::bind_front(&UnreadCopies::hear_of_predecessor, this)));
 }
 
 UnreadCopies::~UnreadCopies() {
@@ -85,12 +91,24 @@ std::vector<proxy::SharedPermit> UnreadCopies::permits_for(size_t count) {
 void UnreadCopies::hear(const mesh::Peer& from, ByteView sealed) {
   // In a later session, it holds what this run has sent it.
   if (!sent_.insert_or_assign(from.id, std::nullopt).second) return;
-  const std::optional<std::string> text = keyring_.open({}, binding_, as_text(sealed));
+  const std::optional<std::string> text = keyring_.open({}, binding_of(node_.self().name), as_text(sealed));
   UnreadRecord record;
   if (!text || !record.ParseFromString(*text) || record.requests() == 0) return;
   if (std::ranges::count(settled_runs_, record.run()) > 0) return;
   if (record.boot() == custody_.unread_file().boot() || !honoured_.insert(*text).second) return;
   unconfirmed_requests_.inherit_from_earlier_boot(permits_for(record.requests()), connections_of(record));
+}
+
+void UnreadCopies::hear_of_predecessor(const mesh::Peer& /*from*/, ByteView message) {
+  const auto left = mesh::decode<admission::UnreadLeft>(message);
+  const std::optional<std::string> text =
+      left ? keyring_.open({}, binding_of(left->gateway()), left->sealed()) : std::nullopt;
+  UnreadRecord record;
+  if (!text || !record.ParseFromString(*text)) return;
+  size_t& adopted = adopted_[record.run()];
+  if (record.requests() <= adopted) return;
+  custody_.adopt(record.requests() - adopted);
+  adopted = record.requests();
 }
 
 void UnreadCopies::note(const Connections& connections) {
@@ -119,7 +137,8 @@ void UnreadCopies::tell(Instant now) {
     const Copy copy = is_holder ? Copy{revision_, requests, held} : Copy{};
     if (!has_it || (sent && sent->revision == copy.revision)) continue;
     const std::string text = is_holder ? record_.SerializeAsString() : "";
-    mesh.send_message(id, mesh::Topic::unread, as_bytes(keyring_.seal({}, binding_, text)));
+    mesh.send_message(id, mesh::Topic::unread,
+                      as_bytes(keyring_.seal({}, binding_of(node_.self().name), text)));
     sent = copy;
   }
   custody_.unread_bound().confirm(on_record);

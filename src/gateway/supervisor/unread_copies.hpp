@@ -33,6 +33,7 @@ class UnreadCopies {
   };
 
   void hear(const mesh::Peer& from, ByteView sealed);
+  void hear_of_predecessor(const mesh::Peer& from, ByteView message);
   void note(const proxy::Orphans::Connections& connections);
   void tell(Instant now);
   /// As many as `count`. The files and the copies speak of the same requests, so they share their permits.
@@ -42,7 +43,6 @@ class UnreadCopies {
   admission::Custody& custody_;
   proxy::UnconfirmedRequests& unconfirmed_requests_;
   ledger::Keyring keyring_;
-  std::string binding_;
   /// The last runs that ended with nothing unread. A holder that was cut off may still have their records.
   std::deque<std::uint64_t> settled_runs_;
   Path settled_file_;
@@ -51,6 +51,7 @@ class UnreadCopies {
   /// What each node was last sent in its present session.
   std::map<config::NodeId, std::optional<Copy>> sent_;
   std::set<std::string> honoured_;
+  std::map<std::uint64_t, size_t> adopted_;  // by the run that left them
   std::vector<std::weak_ptr<void>> inherited_;
   Ticker telling_;
   Lifetime lifetime_;
