@@ -51,6 +51,10 @@ void Pipe::say_confirmed(bool is_confirmed) {
   if (!is_closed_) next_frame().set_confirmed(is_confirmed);
 }
 
+void Pipe::say_shortage() {
+  if (!is_closed_) next_frame().set_shortage(true);
+}
+
 void Pipe::add_trailer(std::string name, std::string value) {
   if (is_closed_) return;
   wire::Trailer& trailer = *next_frame().add_trailers();
@@ -81,6 +85,7 @@ void Pipe::receive(wire::Frame& frame) {
   input_ = input_.empty() ? std::move(*frame.mutable_data()) : std::move(input_) + frame.data();
   consumed_there_ = std::max(consumed_there_, frame.consumed());
   is_finished_ |= frame.finished();
+  has_shortage_ |= frame.shortage();
   if (frame.has_confirmed()) confirmed_ = frame.confirmed();
   trailers_.insert(trailers_.end(), frame.trailers().begin(), frame.trailers().end());
   if (!frame.closed()) return;

@@ -39,9 +39,11 @@ class Pipe {
   /// Both return how many bytes they moved.
   size_t read(std::span<char> into);
   size_t write(std::string_view bytes);
-  /// wire::Frame describes these four.
+  /// wire::Frame describes these six.
   void say_confirmed(bool is_confirmed);
   [[nodiscard]] std::optional<bool> confirmed() const { return confirmed_; }
+  void say_shortage();
+  bool take_shortage() { return std::exchange(has_shortage_, false); }
   void add_trailer(std::string name, std::string value);
   std::vector<wire::Trailer> take_trailers() { return std::exchange(trailers_, {}); }
   /// All has been written.
@@ -79,6 +81,7 @@ class Pipe {
   bool was_heard_ = false;
   bool is_finished_ = false;
   bool is_closed_ = false;
+  bool has_shortage_ = false;
   std::optional<bool> confirmed_;
   std::string refusal_;
   std::vector<wire::Trailer> trailers_;

@@ -1,7 +1,9 @@
 """An application may accept an upload at once, and read it afterwards."""
 import http.client
+import threading
 from pathlib import Path
 
+from rig.application import pay
 from rig.client import request_bytes
 from rig.mesh import Mesh
 from rig.network import SERVICE
@@ -39,18 +41,23 @@ def test_curl_sends_all_of_an_upload_that_was_accepted_early():
 
 
 def test_the_rest_of_an_upload_whose_server_accepted_and_left_is_never_taken_for_requests():
-    mesh = Mesh().up()
+    mesh, has_left = Mesh().up(), threading.Event()
 
     def accept_and_leave(request):
+        if request.key != "batch":
+            return pay(request)
         request.has_read_body = True
         request.answer(202, b"accepted")
         request.hang_up()
+        has_left.set()
     mesh.handle_with(accept_and_leave)
     start, rest = b"." * 300_000, request_bytes(key="inner") * 50_000
-    connection = mesh.client().connect()
+    connection = mesh.client().connect(60)
     connection.sendall(request_bytes(key="batch", body=start + rest)[:-len(rest)])
+    require(has_left.wait(60), "it did not arrive")
+    connection.sendall(rest)
     response = http.client.HTTPResponse(connection)
     response.begin()
-    require(response.read() == b"accepted", "it was not accepted")
-    connection.sendall(rest)
+    response.read()
+    assert response.status == 502
     assert (connection.recv(100), mesh.runs("inner")) == (b"", 0)

@@ -6,7 +6,6 @@ import pytest
 from rig.certificates import certificate
 from rig.http2 import node
 from rig.mesh import Mesh, Service
-from rig.open_bug import excused_if
 from rig.shell import sh, spawn
 
 SERVER = """package main
@@ -34,8 +33,7 @@ const pay = key => new Promise(done => link.request({':method': 'POST', ':path':
 """
 
 
-@pytest.mark.parametrize("sent", [400_000, pytest.param(10_000_000, id="blocked_upload", marks=pytest.mark.open_bug(
-    "a cancellation is missed while the socket to the server is full"))])
+@pytest.mark.parametrize("sent", [400_000, pytest.param(10_000_000, id="blocked_upload")])
 @pytest.mark.parametrize("kind", ["plain", "tls"])
 def test_payments_are_served_after_a_cancelled_upload(kind, sent):
     tls = f'tls_name = "app"\ntls_ca = "{certificate("app")}"\n' if kind == "tls" else ""
@@ -45,6 +43,4 @@ def test_payments_are_served_after_a_cancelled_upload(kind, sent):
     sh(f"GOCACHE={Path.cwd()}/go go build -o server server.go")
     spawn("server", f"./server {kind}", "app-a")
     mesh.up()
-    labels = node(CLIENT, sent).split()
-    with excused_if(len(labels) == 3 and set(labels) <= {"200", "out_of_turn"}):
-        assert labels == ["200"] * 3
+    assert node(CLIENT, sent).split() == ["200"] * 3

@@ -3,10 +3,12 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.certificates import certificate
 from rig.client import request_bytes
 from rig.mesh import Mesh
-from rig.shell import spawn
+from rig.shell import spawn, until
 
 SERVER = """
 import http.server, ssl, sys, time
@@ -41,15 +43,10 @@ def cut_and_retry(kind):
     time.sleep(0.3)
     client.close()
     time.sleep(4)
-    label = mesh.ask("/batch", "batch", body).label
+    label = until(lambda: mesh.ask("/batch", "batch", body).label.removeprefix("409 key_running"), 60)
     return label, [line for line in mesh.log("app").splitlines() if line.startswith("read ")]
 
 
-def test_the_retry_of_a_cut_upload_runs_at_a_busy_server():
-    assert cut_and_retry("plain") == ("200", ["read 2000000"])
-
-
-def test_the_retry_of_a_cut_upload_runs_at_a_busy_server_with_tls():
-    label, reads = cut_and_retry("tls")
-    assert (label, reads) == ("200", ["read 2000000"])
-    assert len(reads) <= 1
+@pytest.mark.parametrize("kind", ["plain", "tls"])
+def test_a_cut_upload_neither_looks_whole_to_a_busy_server_nor_runs_again(kind):
+    assert cut_and_retry(kind) == ("409 key_outcome_lost", [])

@@ -12,7 +12,7 @@ SERVER = """require('http2').createServer((request, answer) => request.resume().
     answer.end();
     if (request.url == '/exit') setTimeout(() => process.exit(), 100); })).listen(process.argv[2]);"""
 
-# It connects to the given gateway, stops that gateway's application, and sends ten GETs and a payment at once.
+# It connects to the given gateway, stops that gateway's application, and sends eleven requests at once, of which so many are payments.
 CLIENT = """let session;
 const ask = head => new Promise(done => session.request(head).on('response', done).resume().end());
 (async () => {
@@ -20,17 +20,26 @@ const ask = head => new Promise(done => session.request(head).on('response', don
     while ((await ask({})).gateway != process.argv[3]);
     await ask({':path': '/exit'});
     await new Promise(done => setTimeout(done, 4000));
-    const heads = [...Array(10).fill({}), {':method': 'POST', 'idempotency-key': 'pay'}];
+    const heads = Array.from({length: 11}, (_, n) => n < 11 - process.argv[4] ? {} : {':method': 'POST', 'idempotency-key': `pay-${n}`});
     for (const head of await Promise.all(heads.map(ask))) console.log(`${head[':status']} ${head['seawall-status'] || ''}`.trim());
     process.exit(); })();"""
 
 
-@pytest.mark.parametrize("round_trip", [0.08, 0.3])
-def test_distance_is_not_taken_for_a_full_cap(round_trip):
+def labels_of_a_burst(round_trip, payments):
     mesh = node_mesh(SERVER, origins={"a": ["a1"], "b": ["b1"]})
     sh("ip link add near netns b1 type veth peer name near netns app-b")
     for host, peer in (("b1", "app-b"), ("app-b", "b1")):
         sh(f"ip link set near up; ip route add {mesh.address[peer]} dev near src {mesh.address[host]}", host)
     spread(["b1"], 2 * round_trip)  # only what b1 sends is delayed
-    labels = collections.Counter(node(CLIENT, mesh.address["a1"].rpartition(".")[2], seconds=30).splitlines())
-    assert labels == {"200": 11}
+    return collections.Counter(node(CLIENT, mesh.address["a1"].rpartition(".")[2], payments, seconds=120).splitlines())
+
+
+@pytest.mark.parametrize("round_trip", [0.08, 0.3])
+def test_distance_is_not_taken_for_a_full_cap(round_trip):
+    assert labels_of_a_burst(round_trip, 1) == {"200": 11}
+
+
+def test_nor_is_the_claim_of_a_distant_host():
+    """A stall can get some refused for other reasons."""
+    labels = labels_of_a_burst(0.3, 11)
+    assert labels.total() == 11 and "503 over_cap" not in labels

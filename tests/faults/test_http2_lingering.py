@@ -1,5 +1,6 @@
 """Connections to an HTTP/2 application stay open after a success. That must cost later requests nothing."""
 import time
+from pathlib import Path
 
 from rig.client import request_bytes, tally
 from rig.http2 import node_mesh, ran
@@ -28,8 +29,36 @@ def test_a_batch_that_is_broken_off_behind_a_success_never_looks_whole():
     require(until(ran, 10), "the batch did not begin")
     client.close()
     assert until(lambda: ran()[1:], 10) == ["failed"]
-    assert until(lambda: mesh.ask("/batch", "batch", body).label == "200", 10)
-    assert ran()[2:] == ["began", "paid 1000000"]
+    assert until(lambda: mesh.ask("/batch", "batch", body).label == "409 key_outcome_lost", 60)
+    assert ran()[2:] == []
+
+
+# It reads a body only once the file `go` exists.
+ACCEPTS_EARLY = """
+const fs = require('fs');
+require('http2').createServer().on('stream', (stream, head) => {
+  let size = 0;
+  stream.on('error', () => {}).pause().respond({':status': 202}, {endStream: true});
+  if (head[':path'] != '/batch') return stream.resume();
+  const look = setInterval(() => {
+    if (!fs.existsSync('go')) return;
+    clearInterval(look);
+    stream.on('data', part => size += part.length).on('end', () => fs.appendFileSync('ran', size + '\\n')).resume();
+  }, 50);
+}).listen(process.argv[2]);
+"""
+
+
+def test_a_body_that_was_accepted_outlives_a_stop_of_its_gateway():
+    mesh = node_mesh(ACCEPTS_EARLY, lines="[gateway]\napplication_timeout_s = 600\n")
+    require(mesh.ask("/batch", "batch", bytes(60_000), timeout=60).status == 202, "it was not accepted")
+    gateway = mesh.processes["a1"]
+    gateway.terminate()
+    assert not until(lambda: gateway.poll() is not None, 8), "the gateway did not wait"
+    Path("go").touch()
+    assert until(ran, 60) == ["60000"]
+    mesh.servers["a"][0].kill()
+    assert until(lambda: gateway.poll() is not None, 120)
 
 
 FEW_CONNECTIONS = """

@@ -7,17 +7,17 @@ import pytest
 from rig.mesh import Mesh
 from rig.shell import now, require, spawn, until
 
-# It refuses every other stream of a refund, ahead of the PING that would confirm it.
+# With its first bytes, it sends away the next connection after the file `refuse` was made. The others end after one response.
 REFUSING_SERVER = """
-let refunds = 0;
-require('http2').createServer((request, answer) => answer.end()).listen(8090);
+const server = require('http2').createServer((request, answer) => request.resume().on('end', () => {
+  request.stream.session.close();
+  answer.end();
+}));
+const fs = require('fs');
 require('net').createServer(gateway => {
-  const server = require('net').connect(8090).on('error', () => {});
-  server.pipe(gateway).on('error', () => {}).on('data', bytes => {
-    if (!bytes.includes('a refund') || ++refunds % 2 == 0) return server.write(bytes);
-    while (bytes[3] != 0) bytes = bytes.subarray(9 + bytes.readUIntBE(0, 3));
-    gateway.end(Buffer.from([0, 0, 4, 3, 0, ...bytes.subarray(5, 9), 0, 0, 0, 7]));
-  });
+  if (!fs.existsSync('refuse')) return server.emit('connection', gateway);
+  fs.unlinkSync('refuse');
+  gateway.on('error', () => {}).resume().write(Buffer.from([0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 8, 7, ...Array(13).fill(0)]));
 }).listen(8080);
 """
 
@@ -92,6 +92,9 @@ def test_a_request_that_is_sent_again_counts_once():
     Path("server.js").write_text(REFUSING_SERVER)
     spawn("server", "node server.js", "app-a")
     client = limit_refunds(mesh.up(), "1d", mesh.client).client()
-    labels = [client.ask("/refund", body=b"a refund", headers={"Authorization": "Bearer one"}).label for _ in range(11)]
+    labels = []
+    for _ in range(11):
+        Path("refuse").touch()
+        labels.append(client.ask("/refund", body=b"a refund", headers={"Authorization": "Bearer one"}, timeout=60).label)
     require(until(lambda: mesh.metrics("a1")["proxy_refused_streams_total"] >= 5, 10), "nothing was sent again")
     assert labels == ["200"] * 10 + ["429 rate_limited"]

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from rig.application import Application, Request, pay
-from rig.client import tally
+from rig.client import request_bytes, tally
 from rig.mesh import Mesh
 from rig.open_bug import excused_if
 from rig.shell import paced, require, sh, spawn, until
@@ -143,3 +143,30 @@ def test_an_unread_body_spoils_no_payment_behind_a_proxy_that_hides_its_servers_
         labels.add(answer.label)
     with excused_if(labels <= {"200", "501"}):
         assert labels == {"200"}
+
+
+HTTP_SERVER = """
+import http.server, os
+class Request(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    def do_POST(self):
+        os.write(1, f"ran {self.path}\\n".encode())
+        self.send_response(200)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+    do_GET = do_POST
+    def finish(self):
+        os.write(1, f"closed behind {getattr(self, 'path', '')}\\n".encode())
+http.server.ThreadingHTTPServer(("", 8080), Request).serve_forever()
+"""
+
+
+def test_an_unread_body_is_not_run_as_requests():
+    mesh = Mesh(own_applications=True)
+    Path("server.py").write_text(HTTP_SERVER)
+    spawn("server", f"{sys.executable} server.py", "app-a")
+    mesh.up()
+    for method in ("GET", "POST"):
+        assert until(lambda: mesh.ask(f"/outer-{method}", method=method, body=request_bytes("/inner", body=b""), timeout=60).status == 200, 60)
+        assert until(lambda: f"closed behind /outer-{method}" in mesh.log("server") or "/inner" in mesh.log("server"), 60)
+    assert "/inner" not in mesh.log("server")

@@ -1,7 +1,8 @@
 // Whole exchanges between a client and an application that both speak HTTP/2, the latter over loopback.
 //
-// No answer may be stored before the application has ended a stream. The key of a short request may be
-// freed only on the application's word. And once both peers have gone, every exchange must end.
+// No answer may be stored before the application has ended a stream. A key may be freed only by an answer
+// that declines, or if the application never gets the request's head. And once both peers have gone, every
+// exchange must end.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <boost/asio/io_context.hpp>
@@ -29,6 +30,7 @@ void expect(bool condition) {
 struct Said {
   bool an_end = false;
   bool not_run = false;
+  int heads = 0;  // that it has had whole
 };
 
 const char* any_type(FuzzedDataProvider& input) {
@@ -50,7 +52,7 @@ class ApplicationEnd {
     ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   }
 
-  void read() {
+  void read(Said& said) {
     std::array<char, kReadBytes> bytes;
     for (ssize_t size = 0; (size = recv(socket_.native_handle(), bytes.data(), bytes.size(), 0)) > 0;)
       input_.append({bytes.data(), static_cast<size_t>(size)});
@@ -58,6 +60,7 @@ class ApplicationEnd {
     for (FrameRun run; !(run = first_frames(input_.view()).value()).bytes.empty();
          input_.consume(run.bytes.size())) {
       if (run.type == NGHTTP2_HEADERS) stream_ = run.stream;
+      said.heads += run.type == NGHTTP2_HEADERS ? 1 : 0;
       if (run.type == NGHTTP2_PING)
         acks_ += h2_frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, run.bytes.substr(kFrameHeaderBytes));
     }
@@ -90,10 +93,8 @@ class ApplicationEnd {
       case 4:
         return std::exchange(acks_, {});
       case 5:
-        said.not_run |= code == NGHTTP2_REFUSED_STREAM;
         return h2_frame(NGHTTP2_RST_STREAM, 0, stream_, h2_number(code));
       case 6:
-        said.not_run = true;
         return h2_frame(NGHTTP2_GOAWAY, 0, 0, h2_number(ends ? 0 : stream_) + h2_number(code));
       default:
         return h2_frame(NGHTTP2_WINDOW_UPDATE, 0, 0, h2_number(4 << code)) +
@@ -115,12 +116,17 @@ class Judge final : public Admitter {
   std::unique_ptr<Ticket> claim_early(std::string_view, Keyed) override { return new_ticket(); }
 
   Said said;
+  int sent = 0;  // and not taken back
 
  private:
   class Case final : public IdleTicket {
    public:
-    explicit Case(Judge& judge) : IdleTicket(judge.decided), said_(judge.said) {}
-    void leave_key_unused(int) override { expect(is_long_ || said_.not_run); }
+    explicit Case(Judge& judge) : IdleTicket(judge.decided), said_(judge.said), sent_(judge.sent) {}
+    void mark_sent(const Endpoint&) override { ++sent_; }
+    void leave_key_unused(int status) override {
+      if (status == 0) --sent_;
+      expect(status == 0 || said_.not_run);
+    }
     void report_answered(int status, std::optional<std::string> stored) override {
       expect(status >= 200 && status <= 599);
       expect(!stored || (said_.an_end && stored_status(*stored) == status));
@@ -128,13 +134,12 @@ class Judge final : public Admitter {
 
    private:
     void consider(Query query) override {
-      is_long_ = query.long_body;
       decide({.kind = query.found_no_application ? Verdict::Kind::refuse : Verdict::Kind::forward,
               .refusal = Refusal::no_application});
     }
 
     const Said& said_;
-    bool is_long_ = false;
+    int& sent_;
   };
 };
 
@@ -205,7 +210,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
     context.lingering.sweep(Clock::now());
     boost::system::error_code error;
     if (tcp::socket socket = listener().accept(error); !error) ends.emplace_back(std::move(socket));
-    for (ApplicationEnd& end : ends) end.read();
+    for (ApplicationEnd& end : ends) end.read(judge.said);
+    expect(judge.said.heads <= judge.sent);
     return connection.advance(true).has_value();
   };
 

@@ -303,6 +303,18 @@ TEST_F(Detours, LongBodiesPassBothWaysAndAddressesAreHidden) {
   EXPECT_EQ(outcome(meanwhile([&] { return client.ask(kGet); })), "answered");
 }
 
+TEST_F(Detours, ASuccessIsWithheldIfItsBodyIsNeverDelivered) {
+  start_without_application();
+  for (Application& one : elsewhere) {
+    one.handle_raw([](Peer& peer) {
+      peer.receive();
+      peer.send(answer_text(202, "accepted"));
+      peer.reset();
+    });
+  }
+  EXPECT_EQ(outcome(fetch(0, charge("batch", noise(900'000)).substr(0, 400'000))), "outcome_unknown");
+}
+
 TEST_F(Detours, AStreamFlowsAndACutOneDoesNotLookWhole) {
   start_without_application();
   std::atomic<bool> was_seen = false;

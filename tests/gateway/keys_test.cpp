@@ -61,6 +61,14 @@ class Keys : public Origins {
     return result.value();
   }
 
+  std::string ask_until_settled(const std::string& request) {
+    const Instant deadline = Clock::now() + 60s;
+    std::string result;
+    do result = ask(1, request);
+    while (result == "key_running" && Clock::now() < deadline);
+    return result;
+  }
+
   [[nodiscard]] size_t runs() const { return application.receipts().size(); }
 };
 
@@ -273,7 +281,7 @@ TEST_F(Keys, SafeMethodsNeverTouchTheLedger) {
   EXPECT_EQ(nodes[0]->status()["ledger"]["claims"], 0);
 }
 
-TEST_F(Keys, AnUploadThatWasCutRunsWhenItIsRetried) {
+TEST_F(Keys, AnUploadThatWasCutDoesNotRunAgain) {
   start();
   ASSERT_EQ(ask(0, post(key("first"))), "answered");
   std::atomic<size_t> received = 0;
@@ -288,9 +296,9 @@ TEST_F(Keys, AnUploadThatWasCutRunsWhenItIsRetried) {
     ASSERT_TRUE(run_until(nodes, [&] { return received > 390'000; }));
     client.reset();
     application.handle_raw({});
-    EXPECT_EQ(ask(1, upload), "answered");
+    EXPECT_EQ(ask_until_settled(upload), "key_outcome_lost");
   }
-  EXPECT_EQ(runs(), 3);
+  EXPECT_EQ(runs(), 1);
 }
 
 TEST_F(Keys, WhatTheApplicationSaysToACutUploadIsNotStored) {
@@ -310,7 +318,7 @@ TEST_F(Keys, WhatTheApplicationSaysToACutUploadIsNotStored) {
     return client.read_to_end();
   });
   application.handle_raw({});
-  EXPECT_EQ(ask(1, upload), "answered");
+  EXPECT_EQ(ask_until_settled(upload), "key_outcome_lost");
 }
 
 TEST_F(Keys, TrailersArePartOfTheRequest) {
@@ -347,61 +355,60 @@ TEST_F(Keys, ALongerBodyIsAnotherRequestEvenIfTheAnswerWasNotKept) {
 
 class EarlyAnswers : public Keys {
  protected:
-  /// The application answers when it has 390 KB, and reads on. The client sends `bytes`, and then closes.
-  void answer_early(int status, size_t bytes) {
+  /// The application answers when it has 390 KB, and reads on. The client sends `bytes`, and closes
+  /// once it has the answer or, with `breaks_off`, at once. Returns what it got.
+  std::string answer_early(int status, size_t bytes, bool breaks_off = false) {
     start();
-    ASSERT_EQ(ask(0, post(key("first"))), "answered");
-    application.handle_raw([status](Peer& peer) {
+    EXPECT_EQ(ask(0, post(key("first"))), "answered");
+    application.handle_raw([this, status](Peer& peer) {
       while (peer.input.view().size() < 390'000 && peer.receive() == proxy::Io::done) continue;
       peer.send(answer_text(status, "early"));
+      has_answered = true;
       peer.read_to_end();
     });
     Peer client = connect(2);
-    ASSERT_EQ(outcome(meanwhile([&] { return client.ask(upload.substr(0, 400'000)); })), "answered");
-    meanwhile([&] {
-      client.send(upload.substr(0, bytes).substr(400'000));
-      client.finish_sending();
-      return client.read_to_end();
-    });
+    meanwhile([&] { return client.send(upload.substr(0, bytes)); });
+    EXPECT_TRUE(run_until(nodes, [&] { return has_answered.load(); }));
+    if (breaks_off) client.finish_sending();
+    std::string result = outcome(meanwhile([&] { return client.read_answer("POST"); }));
     application.handle_raw({});
-  }
-
-  std::string retry() {
-    std::string result;
-    do result = ask(1, upload);
-    while (result == "key_running");
     return result;
   }
 
+  std::string retry() { return ask_until_settled(upload); }
+
+  std::atomic<bool> has_answered = false;
   const std::string body = std::string(600'000, 'x');
   const std::string upload = post(kKey, body);
 };
 
 TEST_F(EarlyAnswers, AnAcceptanceOfAWholeUploadIsReplayed) {
-  answer_early(202, upload.size());
+  EXPECT_EQ(answer_early(202, upload.size()), "answered");
   EXPECT_EQ(retry(), "replayed");
   EXPECT_EQ(ask(1, chunked_post(kKey, body + "x")), "key_mismatch");
   EXPECT_EQ(ask(1, post(kKey, std::string(body).replace(500'000, 1, "y"))), "key_mismatch");
 }
 
 TEST_F(EarlyAnswers, AnAcceptanceOfACutUploadIsNeitherReplayedNorRunAgain) {
-  answer_early(202, 500'000);
+  EXPECT_NE(answer_early(202, 500'000, true), "answered");
   EXPECT_EQ(retry(), "key_outcome_lost");
 }
 
-TEST_F(EarlyAnswers, AnErrorForACutUploadLeavesItsRetryToRun) {
-  answer_early(400, 400'000);
+// The application may have acted on what it read before it objected.
+TEST_F(EarlyAnswers, ARejectionInMidUploadKeepsItsKey) {
+  EXPECT_EQ(answer_early(400, 400'000), "answered");
+  EXPECT_THAT(retry(), testing::AnyOf("replayed", "key_outcome_lost"));  // the latter after a stall
+  EXPECT_EQ(runs(), 1);
+}
+
+TEST_F(EarlyAnswers, ADeclineInMidUploadLeavesItsRetryToRun) {
+  EXPECT_EQ(answer_early(401, 400'000), "answered");
   EXPECT_EQ(retry(), "answered");
   EXPECT_EQ(application.receipts().back().body, body);
 }
 
-TEST_F(EarlyAnswers, AnErrorLeavesTheRetryToRunEvenIfTheClientWentOn) {
-  answer_early(400, upload.size());
-  EXPECT_EQ(retry(), "answered");
-}
-
 TEST_F(EarlyAnswers, AFailureInMidUploadLeavesTheOutcomeInDoubt) {
-  answer_early(500, upload.size());
+  EXPECT_EQ(answer_early(500, 400'000), "answered");
   EXPECT_EQ(retry(), "key_outcome_lost");
 }
 
@@ -415,7 +422,7 @@ TEST_F(EarlyAnswers, AnApplicationsDeathInMidUploadLeavesTheOutcomeInDoubt) {
   EXPECT_EQ(retry(), "key_outcome_lost");
 }
 
-TEST_F(EarlyAnswers, AnApplicationThatGivesUpOnAStalledUploadLeavesItsRetryToRun) {
+TEST_F(EarlyAnswers, AnApplicationThatGivesUpOnAStalledUploadLeavesTheOutcomeInDoubt) {
   start();
   ASSERT_EQ(ask(0, post(key("first"))), "answered");
   application.handle_raw([](Peer& peer) {
@@ -425,7 +432,7 @@ TEST_F(EarlyAnswers, AnApplicationThatGivesUpOnAStalledUploadLeavesItsRetryToRun
   Peer client = connect(2);
   ASSERT_EQ(outcome(meanwhile([&] { return client.ask(upload.substr(0, 300'000)); })), "outcome_unknown");
   application.handle_raw({});
-  EXPECT_EQ(retry(), "answered");
+  EXPECT_EQ(retry(), "key_outcome_lost");
 }
 
 TEST_F(Keys, ARequestRunsOnceAtAServerThatRefusesExpectations) {

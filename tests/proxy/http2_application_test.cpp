@@ -4,8 +4,10 @@
 #include <gmock/gmock.h>
 #include <nghttp2/nghttp2.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include "base/bytes.hpp"
+#include "proxy/upstream/http2_transport.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -178,27 +180,6 @@ TEST_F(Http2Applications, ThePingDoesNotOvertakeABodyThatWaitsForItsWindow) {
   EXPECT_EQ(rig.connect().ask(request).value().body, "paid");
 }
 
-TEST_F(Http2Applications, ARequestThatWasTurnedAwayIsSentAgain) {
-  serve([this](Script& script) {
-    const int turn = requests;
-    script.send(turn == 1   ? script.reset(NGHTTP2_REFUSED_STREAM) + script.ack
-                : turn == 2 ? Script::goaway(0) + script.ack
-                            : script.paid());
-  });
-  EXPECT_EQ(pay(), "200 paid");
-  EXPECT_EQ(requests, 3);
-}
-
-TEST_F(Http2Applications, OnlyGoawayIsBelievedOfARequestThatMayHaveArrivedWithoutItsPing) {
-  serve([this](Script& script) {
-    script.send(requests == 1 ? Script::goaway(0) : script.reset(NGHTTP2_REFUSED_STREAM));
-  });
-  const std::string request =
-      "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2000\r\n\r\n" + std::string(2000, 'b');
-  EXPECT_EQ(rig.connect().ask(request).value().head.status, 502);
-  EXPECT_EQ(requests, 2);
-}
-
 TEST_F(Http2Applications, ANewConnectionThatIsGoingAwayAlreadyIsReplaced) {
   application.handle_raw([this](Peer& peer) {
     if (requests++ == 0) {
@@ -210,15 +191,98 @@ TEST_F(Http2Applications, ANewConnectionThatIsGoingAwayAlreadyIsReplaced) {
   EXPECT_EQ(pay(), "200 paid");
 }
 
-TEST_F(Http2Applications, OneThatIsAlwaysTurnedAwayIsRefusedAsNotRun) {
-  serve([](Script& script) { script.send(script.reset(NGHTTP2_REFUSED_STREAM)); });
+TEST_F(Http2Applications, OneThatNoConnectionTakesIsRefusedAsNotRun) {
+  application.handle_raw([this](Peer& peer) {
+    ++requests;
+    peer.send(frame(NGHTTP2_SETTINGS, 0, 0) + Script::goaway(0));
+    peer.read_to_end();
+  });
   EXPECT_EQ(pay(), "503 no_application");
   EXPECT_LE(requests, 4);
 }
 
-TEST_F(Http2Applications, NoOtherEndingLetsARequestBeSentAgain) {
+/// Lets a test act between any two steps of a transport.
+class HeldRequests : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::array<int, 2> ends{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, ends.data()), 0);
+    server = UniqueFd(ends[1]);
+    stream.emplace(std::make_unique<proxy::Http2Transport>(poller, UniqueFd(ends[0]), nullptr), nullptr);
+    say(frame(NGHTTP2_SETTINGS, 0, 0));
+    ASSERT_TRUE(stream->is_quiet());
+    ASSERT_THAT(heard(), testing::StartsWith(NGHTTP2_CLIENT_MAGIC));
+    stream->hold_request();
+    ASSERT_EQ(stream->try_send(unsent), Io::blocked);
+    const std::string header = heard();
+    ASSERT_EQ(header.size(), 9);
+    ASSERT_EQ(header[3], NGHTTP2_HEADERS);
+  }
+
+  void say(const std::string& frames) const { ::send(server.get(), frames.data(), frames.size(), 0); }
+
+  [[nodiscard]] std::string heard() const {
+    std::string bytes(4096, 0);
+    bytes.resize(std::max<ssize_t>(recv(server.get(), bytes.data(), bytes.size(), 0), 0));
+    return bytes;
+  }
+
+  void expect_refusal() {
+    stream->release_request();
+    EXPECT_TRUE(stream->refused_request());
+    EXPECT_EQ(stream->try_send(unsent), Io::failed);
+    stream->try_receive();
+    stream->withdraw_request();
+    EXPECT_EQ(heard(), "");
+  }
+
+  proxy::Poller poller;
+  UniqueFd server;
+  std::optional<proxy::Stream> stream;
+  std::string_view unsent = kPayment;
+};
+
+TEST_F(HeldRequests, OneThatAGoawayExcludesNeverLeaves) {
+  say(Script::goaway(0));
+  expect_refusal();
+}
+
+TEST_F(HeldRequests, OneWhoseServerClosesNeverLeaves) {
+  shutdown(server.get(), SHUT_WR);
+  expect_refusal();
+}
+
+TEST_F(HeldRequests, OneThatAGoawayIncludesGoesOnAndCanNoLongerBeRefused) {
+  say(Script::goaway(1));
+  stream->release_request();
+  EXPECT_EQ(stream->try_send(unsent), Io::done);
+  EXPECT_THAT(heard(), testing::HasSubstr("pay"));
+  say(Script::goaway(0));
+  EXPECT_FALSE(stream->is_quiet());
+  EXPECT_FALSE(stream->refused_request());
+}
+
+TEST_F(Http2Applications, ASuccessNeedsItsBodyUnlessItsServerSaysThatItWantsNoMore) {
+  const std::string upload =
+      "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 200000\r\n\r\n" + std::string(200'000, 'b');
+  for (const auto& [status, code, expected] : {std::tuple("200", NGHTTP2_NO_ERROR, 200),
+                                               {"202", NGHTTP2_NO_ERROR, 502},
+                                               {"200", NGHTTP2_INTERNAL_ERROR, 502}}) {
+    application.handle_raw([status, code](Peer& peer) {
+      Script script(peer);
+      script.read([&] { return script.body.size() == NGHTTP2_INITIAL_WINDOW_SIZE; });
+      script.send(script.fields({{":status", status}}, true) + script.reset(code));
+      script.wait_for_end();
+    });
+    EXPECT_EQ(rig.connect().ask(upload).value().head.status, expected) << status << " " << code;
+  }
+}
+
+TEST_F(Http2Applications, NoEndingLetsARequestThatHasLeftBeSentAgain) {
   const std::vector<std::function<std::string(Script&)>> endings{
       [](Script&) { return ""; },
+      [](Script& script) { return Script::goaway(0) + script.ack; },
+      [](Script& script) { return script.reset(NGHTTP2_REFUSED_STREAM) + script.ack; },
       [](Script& script) { return script.ack; },
       [](Script& script) { return script.ack + script.reset(NGHTTP2_REFUSED_STREAM); },
       [](Script& script) { return script.ack + Script::goaway(0); },

@@ -89,6 +89,11 @@ TEST_F(Pools, NoneIsReusedOnWhichAStrayBodyMayFollow) {
   EXPECT_FALSE(is_reused_after(request("GET"), "HTTP/1.1 304 Not Modified\r\nContent-Length: 9\r\n\r\n"));
 }
 
+TEST_F(Pools, NoneIsReusedThatMayHaveLoggedIn) {
+  EXPECT_FALSE(
+      is_reused_after(request("GET", "", "Authorization: NTLM TlRMTVNTUAAD\r\n"), answer_text(200, "")));
+}
+
 TEST_F(Pools, NoneIsReusedAfterARefusedUpgrade) {
   EXPECT_FALSE(is_reused_after(request("GET", "", "Upgrade: websocket\r\nConnection: Upgrade\r\n"),
                                answer_text(403, "")));
@@ -173,6 +178,44 @@ TEST_F(Pools, NoneIsReusedAfterABodyOfWhichTheTrialShowsNothing) {
   for (const std::string& asked : {request("GET", "body"), request("POST", "GET /other HTTP/1.1\r\nX: "),
                                    request("POST", std::string(70'000, 'x')), only_trailers})
     EXPECT_FALSE(is_reused_after(asked, answer_text(200, ""))) << asked.substr(0, 80);
+}
+
+TEST(UnreadBodies, OnlyThoseWithARequestLineMayPassForRequests) {
+  for (const char* body :
+       {"POST /pay HTTP/1.1\r\n\r\n", "{}\nPUT /pay HTTP/01.1 \xa0\n", "\r\nGET\x85/pay\n\n", "A / HTTP/1.0"})
+    EXPECT_TRUE(proxy::may_pass_for_request(body)) << body;
+  for (const char* body : {"", "GET", "GETTING", R"({"dump": "POST / HTTP/1.1\r\n"})",
+                           "- \"GET / HTTP/1.1\" 200 7\n", "HTTP/1.1 200 OK\n"})
+    EXPECT_FALSE(proxy::may_pass_for_request(body)) << body;
+}
+
+TEST_F(Pools, AServerIsToldToCloseOnlyBehindABodyThatItMayRunAsRequests) {
+  const auto closes = [this](const std::string& asked) {
+    EXPECT_EQ(rig.connect().ask(asked).value().head.status, 200);
+    return application.receipts().back().head.has_item("Connection", "close");
+  };
+  const std::string inner = request("POST", "pay");
+  const std::string upload = request("POST", std::string(300'000, 'x'));
+  EXPECT_TRUE(closes(request("POST", inner)));
+  EXPECT_FALSE(closes(request("POST", "pay")));
+  EXPECT_FALSE(closes(upload));
+  tell_of_trial();
+  EXPECT_FALSE(closes(request("POST", inner)));
+  EXPECT_TRUE(closes(request("GET", inner)));
+  application.handle(
+      [](Peer& peer, const Answer&) { return peer.send(answer_text(200, "", "Server: BaseHTTP/0.6\r\n")); });
+  EXPECT_FALSE(closes(request("POST", "pay")));
+  EXPECT_TRUE(closes(request("POST", inner)));
+  EXPECT_TRUE(closes(upload));
+}
+
+TEST_F(Pools, AServerThatWouldNotCloseGetsNoBodyThatItMayRunAsRequests) {
+  application.handle([](Peer& peer, const Answer&) {
+    return peer.send(answer_text(200, "", "Server: BaseHTTP/0.6\r\nConnection: keep-alive\r\n"));
+  });
+  EXPECT_EQ(status_of("POST"), 200);
+  EXPECT_EQ(rig.connect().ask(request("POST", request("POST", "pay"))).value().head.status, 400);
+  EXPECT_EQ(application.receipts().size(), 1);
 }
 
 TEST_F(Pools, NoneIsReusedWhoseServerMayNotExpectTheBody) {

@@ -1,6 +1,8 @@
 // What a real worker hides, carries and leaves alone. Each test runs without TLS and with it.
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <future>
@@ -313,17 +315,81 @@ TEST_P(Relays, BothDirectionsFlowAfterAnEarlyHead) {
 
 TEST_P(Relays, AnUploadGoesOnAfterAnEarlyAcceptance) {
   const std::string body = rows(8 << 20);
-  std::promise<bool> arrived;
-  application.handle_raw([&](Peer& peer) {
-    peer.receive();
-    peer.send(answer_text(202, "accepted"));
-    arrived.set_value(peer.read_request().value_or(Answer()).body == body);
-  });
   const std::string upload = request("PUT /", fmt::format("Content-Length: {}\r\n", body.size())) + body;
+  for (const int status : {200, 202, 302, 303}) {
+    const auto arrived = std::make_shared<std::promise<bool>>();
+    const auto accepted = std::make_shared<std::binary_semaphore>(0);
+    application.handle_raw([=](Peer& peer) {
+      peer.receive();
+      peer.send(answer_text(status, "accepted"));
+      accepted->release();
+      arrived->set_value(peer.read_request().value_or(Answer()).body == body);
+    });
+    Peer client = connect();
+    client.send(upload.substr(0, 300'000));
+    accepted->acquire();
+    EXPECT_EQ(client.ask(upload.substr(300'000)).value().body, "accepted") << status;
+    EXPECT_TRUE(arrived->get_future().get()) << status;
+  }
+}
+
+TEST_P(Relays, ASuccessIsWithheldIfItsBodyIsNeverDelivered) {
+  for (const int status : {200, 202, 204, 302, 303}) {
+    application.handle_raw([status](Peer& peer) {
+      peer.receive();
+      peer.send(answer_text(status, "", "Connection: close\r\n"));
+      peer.reset();
+    });
+    const std::string start = request("PUT /", "Content-Length: 900000\r\n") + rows(300'000);
+    EXPECT_EQ(field(connect().ask(start).value(), "Seawall-Status"), "outcome_unknown") << status;
+  }
+}
+
+TEST_P(Relays, ASuccessThatHasBegunIsCutIfItsBodyIsNeverDelivered) {
+  for (const bool has_length : {true, false}) {
+    const auto has_head = std::make_shared<std::binary_semaphore>(0);
+    application.handle_raw([=](Peer& peer) {
+      peer.receive();
+      peer.send(
+          fmt::format("HTTP/1.1 202 Accepted\r\n{}\r\n", has_length ? "Content-Length: 3\r\n" : kChunked));
+      has_head->acquire();
+      peer.send(has_length ? "ok\n" : chunk("ok\n") + "0\r\n\r\n");
+      peer.reset();
+    });
+    Peer client = connect();
+    client.send(request("PUT /", "Content-Length: 900000\r\n") + rows(300'000));
+    EXPECT_EQ(client.receive(), Io::done);
+    has_head->release();
+    EXPECT_FALSE(client.read_answer()) << has_length;
+  }
+}
+
+TEST_P(Relays, AKeyedStreamThatIsWithheldMidwayIsCutWhileItGoesOn) {
+  const auto turn = std::make_shared<std::counting_semaphore<>>(0);
+  application.handle([turn](Peer& peer, const Answer&) {
+    peer.send(fmt::format("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n{}\r\n", kChunked));
+    turn->acquire();
+    peer.send(
+        chunk(fmt::format("data: {}\n\n", absl::Base64Escape(R"({"issuer": "http://10.20.1.23:8080/"})"))));
+    turn->acquire();
+    return peer.send("0\r\n\r\n");
+  });
   Peer client = connect();
-  EXPECT_EQ(client.ask(upload.substr(0, 1 << 20)).value().body, "accepted");
-  client.send(upload.substr(1 << 20));
-  EXPECT_TRUE(arrived.get_future().get());
+  client.send(request("POST /", "Idempotency-Key: job\r\n"));
+  EXPECT_EQ(client.receive(), Io::done);
+  turn->release();
+  pollfd end{.fd = client.fd(), .events = POLLRDHUP};
+  EXPECT_EQ(poll(&end, 1, 30'000), 1);
+  EXPECT_FALSE(client.read_answer());
+  turn->release();
+  EXPECT_TRUE(rig.await_reports(1).at(0).answer);
+}
+
+TEST_P(Relays, AnEmptyBodyKeepsItsChunks) {
+  for (const auto& [body, keeps_chunks] : {std::pair("", true), {"pay", false}}) {
+    ASSERT_TRUE(connect().ask(request("POST /", kChunked) + chunk(body) + "0\r\n\r\n"));
+    EXPECT_EQ(field(application.receipts().back(), "Content-Length"), keeps_chunks ? "(none)" : "3");
+  }
 }
 
 TEST_P(Relays, WhatOnlyAFrontProxyMaySayIsRemoved) {

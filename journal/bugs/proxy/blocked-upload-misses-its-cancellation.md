@@ -7,6 +7,6 @@ Over HTTP/1.1 such an upload lost its key when the handler then answered 503, th
 
 **A failed try.** We cut an unfinished upload as soon as its client reset it. That freed the key before the server was heard. Another model tester then had a handler act on the first line and answer 202, and the retry charged twice in 4 of 4 runs. We undid the change, since a refusal is the lesser harm.
 
-**Still open.** Passing the turn at once, and freeing the key only on the server's answer, was not tried.
+**Fix.** [A cut no longer frees a key](start-of-a-cut-upload-ran-twice.md), so a stream that is reset now ends its upload at once, and passes the turn.
 
 **Tests.** `tests/faults/test_cancelled_uploads_over_tls.py`, with 10 MB, and `test_cancelled_large_uploads.py`.

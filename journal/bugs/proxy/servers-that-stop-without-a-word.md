@@ -14,4 +14,6 @@
 Tomcat's 404 and grpcio's `CANCELLED` are whole responses on a stream that the server has accepted. To free their keys would run a payment twice if its handler gave that status after charging.
 Sending the head first, and the body only once that is confirmed, would save Hypercorn's. It was not built: a handler that needs no body runs at the head, and would run twice if its server then crashed.
 
-**Test.** With Node 18, `node_closes_strand_no_key` is expected to fail, by at most 30 payments. So are the tests of Hypercorn, grpcio and Tomcat in tests/faults/test_graceful_stops.py.
+Now that [no GOAWAY is believed](../../decisions/proxy/no-word-frees-a-sent-request.md), every release of Node loses some.
+
+**Test.** `node_closes_strand_no_key` is expected to fail, by at most 200 payments. So are the tests of Hypercorn, grpcio and Tomcat in tests/faults/test_graceful_stops.py.

@@ -305,7 +305,8 @@ class RequestAdmitter::Case final : public proxy::Ticket {
     admitter_.admission_.shard().request(
         request_, screened_,
         [this, now](admission::Decision decision) {
-          screened_.lacks_room |= request_.is_multiplexed && Clock::now() - now >= kNotableWait;
+          screened_.lacks_room |=
+              (request_.is_multiplexed || request_.guest) && Clock::now() - now >= kNotableWait;
           on_permit(decision);
         },
         now);

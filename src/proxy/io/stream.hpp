@@ -117,6 +117,9 @@ class Stream {
   [[nodiscard]] bool translates_to_http2() const { return transport_->translates_to_http2(); }
   [[nodiscard]] bool refused_request() const { return transport_->refused_request(); }
   [[nodiscard]] bool exceeded_head_limit() const { return transport_->exceeded_head_limit(); }
+  void hold_request() { transport_->hold_request(); }
+  void release_request() { transport_->release_request(); }
+  [[nodiscard]] bool wants_no_more() const { return transport_->wants_no_more(); }
   void ask_to_confirm_again() { transport_->ask_to_confirm_again(); }
   void ask_to_confirm_head() { transport_->ask_to_confirm_head(); }
   [[nodiscard]] bool confirmed_head() const { return transport_->confirmed_head(); }

@@ -94,10 +94,16 @@ class Transport : protected Poller::Listener {
   [[nodiscard]] virtual detour::Pipe* pipe() const { return nullptr; }
   /// Whether the peer speaks HTTP/2, though this is written and read as HTTP/1.1.
   [[nodiscard]] virtual bool translates_to_http2() const { return false; }
-  /// Whether such a peer has said that it did not, and will not, act on the last request.
+  /// Whether the last request was turned back before such a peer had its head.
   [[nodiscard]] virtual bool refused_request() const { return false; }
-  /// Whether that request's head was over the limit in the peer's settings.
+  /// Whether that head was over the limit in the peer's settings.
   [[nodiscard]] virtual bool exceeded_head_limit() const { return false; }
+  /// From the first of these to the second, such a peer gets only enough of the next request to know that it
+  /// comes. If the peer turns it away meanwhile, it is refused, and the rest never leaves.
+  virtual void hold_request() {}
+  virtual void release_request() {}
+  /// Whether such a peer has ended its answer, and then said that it wants no more of the request.
+  [[nodiscard]] virtual bool wants_no_more() const { return false; }
   /// Between requests. Makes confirmed_request() false until the peer has shown that it is still there.
   virtual void ask_to_confirm_again() {}
   /// Asks such a peer to confirm the head of the request that is written next, ahead of its body.

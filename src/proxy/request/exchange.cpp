@@ -17,8 +17,6 @@ namespace {
 constexpr Duration kLongWait = 250ms;
 /// A host's refusal that comes within this leaves time to try another.
 constexpr Duration kEarlyRefusal = 600ms;
-/// A detour that takes so long to be confirmed has waited for room.
-constexpr Duration kSlowDetour = 600ms;
 /// The least that a host has to show itself alive.
 constexpr Duration kTimeForWord = 400ms;
 constexpr size_t kFewWebSockets = 8;
@@ -174,7 +172,11 @@ Task<std::optional<Trouble>> Exchange::read_request() {
   is_last_hop_ = !is_guest() && !count_hop(request_.head());
   sent_fields_ = SentFields(std::move(sent), request_.head());
   work.end();
-  co_return co_await request_.read_start_of_body(is_call_ && !is_keyed_call);
+  if (const auto trouble = request_.judge_trailers_by({service_, &service_->keys})) co_return trouble;
+  if (const auto trouble = co_await request_.read_start_of_body(is_call_ && !is_keyed_call))
+    co_return trouble;
+  if (request_.is_whole()) sent_fields_.add_trailers(request_.trailers());
+  co_return std::nullopt;
 }
 
 Task<> Exchange::await_turn() {
@@ -300,24 +302,31 @@ Task<Next> Exchange::forward() {
   co_await service_->pool.take(fiber_, lease, asked_ + kTimeToConnect - spent_at_home, use);
   if (!lease) co_return co_await ask_again(true);
   if (request_.is_abandoned()) co_return Ending::broken;
+  const BodyGuard guard = lease->guard_for(request_.head(), request_.start_of_body(), request_.is_long());
+  if (guard == BodyGuard::refuse) {
+    lease.reset();
+    co_return co_await refuse({Refusal::malformed});
+  }
   ticket_->mark_sent(lease->application());
   application_ = lease->application();
   if (context_.access_log.is_on()) sent_ = Clock::now();
   std::optional<Trouble> trouble;
   bool is_delivered = false;
   {
-    Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_, history_.turn != nullptr);
+    Relay relay(context_, *service_, fiber_, *lease, sender_, request_, reply_, history_.turn != nullptr,
+                guard == BodyGuard::close);
     relay_ = &relay;
-    trouble = co_await relay.run(*this);
+    if (keyed_ && lease->stream().translates_to_http2()) co_await relay.announce();
+    trouble = Trouble{Refusal::outcome_unknown};
+    if (!lease->stream().refused_request()) trouble = co_await relay.run(*this);
     relay_ = nullptr;
     status_ = relay.outcome().status;  // unless it is 0, the lease may have given its connection back
     note_result(relay.outcome(), trouble);
     // What follows can take long, and a cancelled upload will never arrive whole.
-    if (relay.upload_was_cut() && request_.is_abandoned() && !relay.may_have_run_in_part() &&
+    if (relay.upload_was_cut() && request_.is_abandoned() && !relay.has_sent_message() &&
         !relay.delivered_request())
       pass_turn(Placed::all);
-    const bool is_broken_off = trouble && relay.upload_was_cut() && co_await relay.break_off();
-    if (is_broken_off && ticket_ && !relay.may_have_run_in_part()) ticket_->leave_key_unused(status_);
+    if (trouble && relay.upload_was_cut()) co_await relay.break_off();
     is_delivered = trouble && relay.delivered_request();
   }
   if (status_ != 0 || !trouble || trouble->refusal) lease->count_outcome(!result_.is_success());
@@ -386,11 +395,8 @@ Task<Next> Exchange::take_detour(Verdict::Detour route) {
   Duration word_took{};  // which says nothing of the host's room
   {
     Detour detour(context_, *service_, fiber_, route, sender_, request_, reply_);
-    bool has_room = false;
     const auto on_placed = [&](Placed placed) {
-      if (history_.turn != nullptr && placed != Placed::more && !std::exchange(has_room, true) &&
-          Clock::now() - asked_ - word_took >= kSlowDetour)
-        history_.turn->on_shortage();
+      if (history_.turn != nullptr && detour.take_shortage()) history_.turn->on_shortage();
       pass_turn(placed);
     };
     if (!may_repeat) {
@@ -448,10 +454,10 @@ bool Exchange::withholds(const Head& head) const {
   return is_in_doubt_ && service_->keys.declines(head);
 }
 
-// Only the answer to a whole request is the answer to its retry. That is free to run if the client broke the
-// request off, or the application rejected it. Otherwise nobody knows what it did with the part that it had.
-// A redirect is stored all the same, or its follower would take the key, and a retry be told to use a new
-// one. So is the end of a call whose server may have acted on its first messages.
+// A handler may act on the start of a body, so a request of which any has arrived keeps its key. An answer to
+// a part is the answer to its retry only if the application chose to give it: a failure, or what it says to
+// an upload that was cut, leaves the outcome in doubt. A redirect is stored all the same, or its follower
+// would take the key, and a retry be told to use a new one.
 void Exchange::on_answer(const Answer* copy) {
   const Outcome outcome = relay_->outcome();
   status_ = outcome.status;
@@ -460,12 +466,14 @@ void Exchange::on_answer(const Answer* copy) {
   };
   if (leaves_trace_) return ticket_->report_answered(status_, stored());
   if (!keyed_) return ticket_->report_answered(status_, std::nullopt);
-  const bool ran_in_part = relay_->may_have_run_in_part();
-  if (relay_->answers_whole_request() || (ran_in_part && !relay_->upload_was_cut()) ||
-      (copy != nullptr && onward_of(request_.head(), copy->head)))
+  if (relay_->answers_whole_request() || (copy != nullptr && onward_of(request_.head(), copy->head)))
     return ticket_->report_answered(status_, stored());
-  const bool rejects = outcome.is_rejection() || ledger::is_redirect(status_);
-  if (ran_in_part || (!rejects && !relay_->upload_was_cut())) return ticket_.reset();
+  if (relay_->has_begun_to_arrive()) {
+    const bool was_chosen =
+        !relay_->upload_was_cut() && (!outcome.is_failure() || relay_->has_sent_message());
+    return was_chosen ? ticket_->report_answered(status_, stored()) : ticket_.reset();
+  }
+  if (!outcome.is_rejection()) return ticket_.reset();
   ticket_->leave_key_unused(status_);
   ticket_->report_answered(status_, std::nullopt);
 }

@@ -60,7 +60,7 @@ class Exchange final : Relay::Policy {
   Task<Next> answer_repeat(const std::string& stored_bytes);
   Task<Next> forward();
   Task<Next> take_detour(Verdict::Detour route);
-  /// After the application has refused its stream.
+  /// After its stream was refused, with its head still here.
   Task<Next> take_back(bool is_too_large);
   Task<Next> ask_again(bool found_no_application);
   void abandon(Pool::Lease lease, bool is_delivered);

@@ -44,7 +44,7 @@ void remove_own_fields(std::vector<Field>& fields) {
 }  // namespace
 
 Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease& lease, const Sender& sender,
-             IncomingRequest& request, Reply& reply, bool holds_turn)
+             IncomingRequest& request, Reply& reply, bool holds_turn, bool asks_to_close)
     : context_(context),
       service_(service),
       fiber_(fiber),
@@ -56,8 +56,9 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
       field_masker_(service.hider, viewer_),
       range_(request.head(), service.hider, viewer_, context.far_ranges),
       call_(context, service, fiber, lease.stream(), searchable(request, context, service),
-            service.pool.expects_continue() && (holds_turn || !request.is_long()) &&
-                !asks_for_websocket(request.head())),
+            {.to_continue = service.pool.expects_continue() && (holds_turn || !request.is_long()) &&
+                            !asks_for_websocket(request.head()),
+             .to_close = asks_to_close}),
       held_(context, request.address()),
       window_(context, request.address()) {
   service.hider.add_source(lease.stream().own_end().address);
@@ -65,7 +66,9 @@ Relay::Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease
   field_masker_.options.is_field = true;
   context.sockets.watch(lease.stream(), SocketMemory::Peer::application, source_of(request.address()),
                         request.route());
-  call_.on_answer = [this](Instant now, bool had_body) { return lease_.on_answer(now, had_body); };
+  call_.on_answer = [this](const Head& head, Instant now, bool had_body) {
+    return lease_.on_answer(head, now, had_body);
+  };
   call_.on_accepted = [this](Instant until) { lease_.keep_open(context_.lingering, until); };
   call_.on_reusable = [this](Instant answered, std::optional<Duration> idle_timeout) {
     context_.sockets.forget(lease_.stream());
@@ -96,8 +99,8 @@ Task<std::optional<Trouble>> Relay::run(Policy& policy) {
   const bool switches = parser.head().status == 101;
   if (switches && !(wants_websocket && parser.head().has_item("Upgrade", "websocket")))
     co_return Trouble{Refusal::outcome_unknown};
-  keeps_copy_ = is_awaited_ =
-      policy.on_head(parser.head(), parser.done() && !switches && !call_.is_delivering());
+  awaits_delivery_ = call_.owes_body() && !service_.keys.declines(parser.head());
+  keeps_copy_ = is_awaited_ = policy.on_head(parser.head(), parser.done() && !switches && !awaits_delivery_);
   ++context_.counters.answers(std::max(parser.head().status / 100, 2));
   if (policy.withholds(parser.head())) co_return Trouble{Refusal::outcome_unknown};
   if (policy.frees_key() && !co_await policy.await_release()) co_return Trouble{Refusal::key_held};
@@ -191,6 +194,11 @@ Task<Trouble> Relay::withhold() {
   if (!is_awaited_) co_return kWithheld;
   if (!body_) take_body();
   body_.reset();
+  if (reply_.status() != 0 && !call_.answer().done()) {  // the rest may never end
+    co_await request_.stream().await_delivery(kPatienceWhenShort);
+    has_cut_client_ = !request_.is_abandoned();
+    request_.stream().abort();
+  }
   alone_since_ = std::min(alone_since_, Clock::now());
   while (!call_.answer().done()) {
     const Instant until = give_up_at();
@@ -199,7 +207,7 @@ Task<Trouble> Relay::withhold() {
     co_await search_.discard(call_.answer().body().size());
     take_body();
   }
-  if (reads_on()) co_await call_.finish_upload();
+  if (awaits_delivery_ && !co_await call_.finish_upload()) co_return kWithheld;
   keeps_copy_ = original_.has_value();
   Answer answer = std::move(original_).value_or(Answer());
   answer.head.remove_hop_by_hop();
@@ -250,6 +258,8 @@ Task<Relay::Flow> Relay::advance(Instant until) {
     if (result != Io::done) co_return result == Io::blocked ? Flow::paused : Flow::cut;
     take_body();
   }
+  if (parser.done() && std::exchange(awaits_delivery_, false) && !co_await call_.finish_upload())
+    co_return Flow::cut;
   if (const std::optional<Head> late = call_.take_late_head(); late && policy_ != nullptr) {
     keeps_copy_ = is_awaited_ = policy_->on_head(*late, false);
     if (policy_->withholds(*late) || (policy_->frees_key() && !co_await policy_->await_release()))
@@ -283,16 +293,10 @@ Task<std::optional<Trouble>> Relay::relay_whole(Policy& policy) {
   if (range_.cuts() && body_->is_decoded() == range_.must_decode())
     range_.cut(answer, step_ == BodyMasker::Step::done);
   keeps_copy_ = keeps_copy_ && answer.body.size() <= ledger::kMaxAnswerBytes;
-  if (reads_on()) {
-    co_await reply_.send_whole(answer);
-    co_await call_.finish_upload();
-    report(answer);
-  } else {
-    reply_.while_blocked = nullptr;  // the policy is about to learn how much of the request went
-    report(answer);
-    if (policy.frees_key() && !co_await policy.await_release()) co_return Trouble{Refusal::key_held};
-    co_await reply_.send_whole(std::move(answer));
-  }
+  reply_.while_blocked = nullptr;  // the policy is about to learn how much of the request went
+  report(answer);
+  if (policy.frees_key() && !co_await policy.await_release()) co_return Trouble{Refusal::key_held};
+  co_await reply_.send_whole(std::move(answer));
   co_return std::nullopt;
 }
 
@@ -325,7 +329,8 @@ Task<std::optional<Trouble>> Relay::relay_in_parts(Policy& policy) {
     if (is_last) copy_.trailers = std::move(parser.trailers());
     if (is_last && has_changed() && copy_.head.find(kReplacedField) == nullptr)
       copy_.trailers.push_back({std::string(kReplacedField), "true"});
-    if (is_last && !call_.is_delivering()) report(copy_);
+    if (is_last) reply_.while_blocked = nullptr;
+    if (is_last) report(copy_);
     if (policy.frees_key() && !co_await policy.await_release()) break;
     if (keeps_copy_ && !is_last) {
       offer_copy();
@@ -335,15 +340,12 @@ Task<std::optional<Trouble>> Relay::relay_in_parts(Policy& policy) {
     // A slow reader ties up a connection to the application, which is allowed only while those are plentiful.
     const Duration for_client = service_.pool.is_half_used() ? kPatienceWhenShort : kClientPatience;
     const Next broken = co_await reply_.send_part(part, is_last, for_client, copy_.trailers);
-    if (is_last) {
-      if (reads_on()) co_await call_.finish_upload();
-      report(copy_);
-      co_return std::nullopt;
-    }
+    if (is_last) co_return std::nullopt;
     if (broken && !is_awaited_) co_return Trouble{std::nullopt, *broken};
     if (broken) alone_since_ = std::min(alone_since_, Clock::now());
   }
-  co_return Trouble{std::nullopt, request_.is_abandoned() ? Ending::broken : Ending::answer_cut};
+  co_return Trouble{std::nullopt,
+                    request_.is_abandoned() && !has_cut_client_ ? Ending::broken : Ending::answer_cut};
 }
 
 void Relay::offer_copy() {

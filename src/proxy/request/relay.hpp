@@ -36,7 +36,7 @@ class Relay {
     [[nodiscard]] virtual bool withholds(const Head& head) const = 0;
     /// The answer is whole, and the client has yet to get its end. `copy` is what
     /// the client gets, if one was wanted and it fits the ledger. Not called for an answer that is cut.
-    /// After an early acceptance this waits for the upload. See answers_whole_request().
+    /// A success is whole only once its request has been delivered. See Call::owes_body().
     virtual void on_answer(const Answer* copy) = 0;
     /// Whether what it has heard of the answer leaves the key unused. The client then gets no more of it
     /// until await_release() has said that the key is free.
@@ -50,11 +50,13 @@ class Relay {
   /// The lease holds a connection, and must outlive this. With `holds_turn`, other requests wait for this
   /// one, so the application is asked to confirm the head of a long one.
   Relay(Context& context, const Service& service, Fiber& fiber, Pool::Lease& lease, const Sender& sender,
-        IncomingRequest& request, Reply& reply, bool holds_turn);
+        IncomingRequest& request, Reply& reply, bool holds_turn, bool asks_to_close);
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
   ~Relay();
 
+  /// Before run(), for a request whose outcome must not be lost to a server's reload. Only over HTTP/2.
+  Task<> announce() { return call_.announce(lease_.time_to_hear_close()); }
   /// Nothing if the client has the whole answer. A trouble has a refusal only if none of it was sent.
   Task<std::optional<Trouble>> run(Policy& policy);
   /// Whether on_answer() has been called.
@@ -67,11 +69,11 @@ class Relay {
     const bool may_be_whole = !request_.is_long() || (call_.may_be_whole() && outcome().status >= 300);
     return call_.is_delivered() || (may_be_whole && call_.has_begun_to_arrive());
   }
+  [[nodiscard]] bool has_begun_to_arrive() const { return call_.has_begun_to_arrive(); }
   /// Whether the client broke its request off, or let it stall, before the answer was whole.
   [[nodiscard]] bool upload_was_cut() const { return call_.upload_was_cut(); }
-  Task<bool> break_off() { return call_.break_off(); }
-  /// Whether the application may have acted on the request without having all of it.
-  [[nodiscard]] bool may_have_run_in_part() const { return call_.has_sent_message(); }
+  Task<> break_off() { return call_.break_off(); }
+  [[nodiscard]] bool has_sent_message() const { return call_.has_sent_message(); }
   [[nodiscard]] Outcome outcome() const { return call_.outcome(); }
   /// If the answer is withheld, the policy's copy is as it came, and may name any of these.
   [[nodiscard]] std::span<const IpAddress> unmasked_addresses() const { return unmasked_addresses_; }
@@ -110,8 +112,6 @@ class Relay {
   [[nodiscard]] Duration patience() const {
     return std::max(context_.application_timeout, is_live_ ? context_.idle_timeout : 0s);
   }
-  /// An application that has accepted a request early may still want the rest of it.
-  bool reads_on() { return outcome().status < 300 && call_.is_delivering(); }
 
   Context& context_;
   const Service& service_;
@@ -140,6 +140,8 @@ class Relay {
   std::vector<IpAddress> unmasked_addresses_;
   Head head_;
   bool is_live_ = false;
+  bool awaits_delivery_ = false;  // before the answer may end
+  bool has_cut_client_ = false;
   std::optional<BodyMasker> body_;
   BodyMasker::Step step_ = BodyMasker::Step::went_on;
 };

@@ -27,13 +27,31 @@ constexpr size_t kOneRead = size_t{16} << 10;
 constexpr Duration kTimeForOneRead = 10s;
 /// Some servers stop reading a connection for good if their handler leaves more of a body than this unread.
 constexpr size_t kMostBodyForReuse = size_t{64} << 10;
-/// A checksum or a last boundary may follow a body's content, and then padding. tar pads most, with 10.5 KiB.
-constexpr size_t kLongestEnding = 256;
-constexpr std::string_view kPadding("\0\t\n\r ", 5);
-constexpr size_t kMostPadding = size_t{16} << 10;
 
 bool is_valid_status(int status) {
   return status >= 100 && status <= 599;
+}
+
+/// A 302 or 303 may point to the result of a request that is still being read.
+bool accepts(int status) {
+  return status / 100 == 2 || status == 302 || status == 303;
+}
+
+/// A body that is already whole gets a plain length, which every application understands. An empty one keeps
+/// its chunks, since some proxies repeat a request that has no body.
+Framing framing_for(IncomingRequest& request, const Service& service) {
+  const Framing framing = request.framing();
+  const Head& head = request.head();
+  if (request.is_long()) {
+    // Trailers that an HTTP/2 client has announced reach a server of HTTP/1.1 only behind chunks.
+    const bool needs_chunks =
+        !service.application_http2 && head.version == 20 && head.find("Trailer") != nullptr;
+    return needs_chunks ? Framing{Framing::Kind::chunked} : framing;
+  }
+  const size_t size = request.start_of_body().size();
+  const bool gets_length = framing.kind == Framing::Kind::chunked && request.trailers().empty() &&
+                           (size > 0 || is_safe_method(head.method));
+  return gets_length ? Framing::of_length(size) : framing;
 }
 
 /// Some servers write a body behind such a head all the same, and the next request would take it for its
@@ -45,11 +63,8 @@ bool may_have_stray_body(const Head& request, const Head& answer) {
 }
 
 /// A proxy passes the trial for the server behind it, so a pass does not outweigh these signs. A 402 or 422
-/// judges the body, and Python's http.server skips none.
+/// judges the body.
 bool likely_left_body(const Head& request, const Head& answer, bool has_continued) {
-  const std::string* server = answer.find("Server");
-  if (server != nullptr && (server->starts_with("BaseHTTP/") || server->starts_with("SimpleHTTP/")))
-    return true;
   const bool turns_away = answer.status >= 300 && answer.status != 402 && answer.status != 422;
   return !has_continued && (turns_away || request.method == "DELETE" || request.method == "OPTIONS");
 }
@@ -71,28 +86,24 @@ std::optional<Duration> announced_idle_timeout(const Head& head) {
 }  // namespace
 
 Call::Call(Context& context, const Service& service, Fiber& fiber, Stream& application,
-           IncomingRequest& request, bool expects_continue)
+           IncomingRequest& request, Asks asks)
     : context_(context),
       fiber_(fiber),
       application_(application),
       request_(request),
-      has_key_(service.keys.has_key(request.head())),
-      may_cancel_(service.application_http2 && !has_key_ && rpc_of(request.head()) != Rpc::none),
-      framing_(request.framing()),
-      expects_continue_(expects_continue),
+      pipe_(application.pipe()),
+      may_cancel_(service.application_http2 && rpc_of(request.head()) != Rpc::none &&
+                  !service.keys.has_key(request.head())),
+      framing_(framing_for(request, service)),
+      asks_(asks),
       answer_(Parser::for_answer(request.head().method, sender_of(application))) {
-  // A body that is already whole gets a plain length, which every application understands.
-  if (framing_.kind == Framing::Kind::chunked && !request.is_long() && request.trailers().empty())
-    framing_ = Framing::of_length(request.start_of_body().size());
-  // Trailers that an HTTP/2 client has announced reach a server of HTTP/1.1 only behind chunks.
-  if (request.is_long() && !service.application_http2 && request.head().version == 20 &&
-      request.head().find("Trailer") != nullptr)
-    framing_ = {Framing::Kind::chunked};
   outgoing_.reserve(kUsualHeadBytes + request.start_of_body().size());
   std::vector<Field>& fields = request.head().fields;
-  if (expects_continue) fields.push_back({"Expect", "100-continue"});
+  const size_t clients_fields = fields.size();
+  if (asks.to_continue) fields.push_back({"Expect", "100-continue"});
+  if (asks.to_close) fields.push_back({"Connection", "close"});
   write_head(outgoing_, request.head(), framing_);
-  if (expects_continue) fields.pop_back();
+  fields.resize(clients_fields);
   add_body(request.start_of_body(), false);
   holds_tail_ = request.is_long() && application.translates_to_http2();
   holds_tail_ ? application.ask_to_confirm_head() : take_tail();
@@ -100,20 +111,18 @@ Call::Call(Context& context, const Service& service, Fiber& fiber, Stream& appli
   request_.restart_clock();
 }
 
-// A client that breaks off frees its key, so until it has ended its request, that must not look whole. A body
-// can show its own end, as a message of gRPC or JSON does.
+Task<> Call::announce(Duration wait) {
+  application_.hold_request();
+  upload();
+  const Instant until = Clock::now() + wait;
+  const Alarm alarm(context_.alarms, fiber_, until);
+  while (is_uploading_ && Clock::now() < until) co_await fiber_.wait(until);
+  application_.release_request();
+}
+
 void Call::add_body(std::string_view more, bool is_last) {
-  size_t kept = 0;
-  if (has_key_ && !request_.is_whole()) {
-    const size_t last = more.find_last_not_of(kPadding);
-    padding_ = last == std::string_view::npos ? padding_ + more.size() : more.size() - last - 1;
-    kept = std::min(padding_, kMostPadding) + kLongestEnding;
-  }
-  if (kept > 0 || !withheld_.empty()) more = withheld_.append(more);
-  more.remove_suffix(std::min(kept, more.size()));
   write_body(outgoing_, more, framing_, is_last, request_.trailers());
   body_bytes_ += more.size();
-  withheld_.erase(0, more.size());
 }
 
 void Call::take_tail() {
@@ -158,9 +167,11 @@ bool Call::send_more() {
     const Io result = application_.try_send(unsent_);
     moved |= unsent_.size() < before;
     sent_bytes_ += before - unsent_.size();
-    const bool awaits_server = holds_tail_ && !has_spoken_ && !application_.confirmed_head();
-    if (result == Io::blocked || (result == Io::done && awaits_server)) {
+    if (result == Io::blocked) {
       was_held_up_ = true;
+      // The rest of a stream that was reset is gone. That of a connection may still lie in its socket.
+      if (!request_.is_whole() && request_.head().version == 20 && request_.is_abandoned())
+        on_client_trouble({std::nullopt, Ending::broken});
       break;
     }
     if (std::exchange(was_held_up_, false)) request_.restart_clock();
@@ -175,11 +186,7 @@ bool Call::send_more() {
     }
     if (!is_uploading_ || request_.stream().must_give_way()) break;
     bool blocked = false;
-    client_trouble_ = request_.read_tail(blocked);
-    if (client_trouble_) {
-      is_uploading_ = false;
-      upload_was_cut_ = !answer_.done();
-    }
+    if (const auto trouble = request_.read_tail(blocked)) on_client_trouble(*trouble);
     if (blocked || client_trouble_) break;
     take_tail();
   }
@@ -189,6 +196,12 @@ bool Call::send_more() {
   next_count_ = now + kCountPeriod;
   unacknowledged_ = 0;
   return true;
+}
+
+void Call::on_client_trouble(Trouble trouble) {
+  client_trouble_ = trouble;
+  is_uploading_ = false;
+  upload_was_cut_ = !answer_.done() || accepts(final_status_);
 }
 
 // The socket holds megabytes, which a slow application works through long after the last write.
@@ -202,7 +215,7 @@ bool Call::has_taken_more() {
 
 // Only a detour's host sees its application's progress. It closes the pipe when it gives up, or is lost.
 Duration Call::timeout() const {
-  const bool host_decides = application_.pipe() != nullptr && application_.pipe()->was_heard();
+  const bool host_decides = pipe_ != nullptr && pipe_->was_heard();
   return std::max(context_.application_timeout, host_decides ? context_.idle_timeout : 0s);
 }
 
@@ -221,7 +234,7 @@ void Call::on_application_gave_up() {
 bool Call::is_body_safe_to_leave() const {
   const std::string& method = request_.head().method;
   return framing_.kind == Framing::Kind::length && framing_.length <= kMostBodyForReuse && method != "GET" &&
-         method != "HEAD" && (has_continued_ || !expects_continue_) &&
+         method != "HEAD" && (has_continued_ || !asks_.to_continue) && !asks_.to_close &&
          request_.start_of_body().find("HTTP/") == std::string::npos;
 }
 
@@ -230,24 +243,26 @@ void Call::on_final_head() {
   final_status_ = head.status;
   reader_ = OutcomeReader(head);
   is_live_ = is_live(head);
+  is_call_ = is_grpc(head);
   answered_ = Clock::now();
   if (head.status >= 400) on_application_gave_up();
   idle_timeout_ = announced_idle_timeout(head);
-  const bool had_body = framing_.kind == Framing::Kind::chunked || !request_.start_of_body().empty();
-  const bool may_keep = on_answer && on_answer(answered_, had_body);
+  const bool may_keep = on_answer && on_answer(head, answered_, has_body());
+  const bool is_http2 = application_.translates_to_http2();
   const bool risks_body =
-      had_body && (!is_body_safe_to_leave() || likely_left_body(request_.head(), head, has_continued_));
+      may_keep && !is_http2 && has_body() &&
+      (likely_left_body(request_.head(), head, has_continued_) || !is_body_safe_to_leave());
   // A server that fails, or refuses an upgrade, may close without saying so.
   const bool ends_cleanly = head.status >= 200 && head.status < 500 && !asks_for_websocket(request_.head()) &&
                             !risks_body && !may_have_stray_body(request_.head(), head);
-  may_reuse_ = may_keep && (ends_cleanly || application_.translates_to_http2());
-  if (on_accepted && had_body && head.status < 300 && application_.translates_to_http2() && !is_grpc(head))
+  may_reuse_ = may_keep && (ends_cleanly || is_http2) && !logs_in_connection(request_.head());
+  if (on_accepted && has_body() && accepts(head.status) && is_http2 && !is_call_)
     on_accepted(answered_ + std::max(may_read_on() ? context_.application_timeout : 0s, kTimeForOneRead));
   if (sent_whole_) choose_ending();
 }
 
 bool Call::may_read_on() const {
-  return final_status_ == 202 || (final_status_ < 300 && request_.start_of_body().size() > kOneRead);
+  return final_status_ == 202 || (accepts(final_status_) && request_.start_of_body().size() > kOneRead);
 }
 
 // One that is whole keeps its turn and its permit until it is confirmed.
@@ -259,10 +274,10 @@ bool Call::is_cancelled() const {
 // the reset stays, unless the application closes anyway: TIME_WAIT would hold the port for a minute. Once
 // ports run short, it also stays for any request that has arrived, which Linux lets be read after a reset.
 void Call::choose_ending() {
-  if (final_status_ < 300 && (final_status_ == 101 || !is_delivered()))
+  if (final_status_ == 101 || (accepts(final_status_) && !is_delivered()))
     return application_.reset_on_close(false);
   if (!may_read_on() && (!is_delivered() || answer_.keeps_alive())) return;
-  const bool is_free = application_.pipe() != nullptr || (may_reuse_ && answer_.keeps_alive());
+  const bool is_free = pipe_ != nullptr || (may_reuse_ && answer_.keeps_alive());
   if (is_free || context_.spent_ports.spend(context_.conditions.workers(), Clock::now()))
     application_.reset_on_close(false);
 }
@@ -301,9 +316,9 @@ Io Call::try_read() {
 
 // A success can come from a handler that has yet to read the body.
 bool Call::is_placed() {
-  if (final_status_ != 0 && (final_status_ / 100 != 2 || (!is_uploading_ && !sent_whole_))) return true;
+  if (final_status_ != 0 && (!accepts(final_status_) || (!is_uploading_ && !sent_whole_))) return true;
   const std::optional<bool> confirmed = application_.confirmed_request();
-  if (application_.pipe() != nullptr) return confirmed.value_or(has_continued_ || final_status_ != 0);
+  if (pipe_ != nullptr) return confirmed.value_or(has_continued_ || final_status_ != 0);
   return (confirmed.value_or(has_spoken_) || (final_status_ != 0 && answer_.done())) && is_delivered();
 }
 
@@ -388,7 +403,7 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
     if (for_client && request_.is_abandoned()) co_return Io::failed;
     // The application would wait for the rest. Only a reset may tell it: some take a close for the body's
     // end.
-    if (client_trouble_ && final_status_ < 300) co_return Io::failed;
+    if (client_trouble_ && accepts(final_status_)) co_return Io::failed;
     if (for_client && is_live_ && patience > context_.application_timeout &&
         answer_.framing().kind != Framing::Kind::length && request_.stream().is_closing())
       deadline = std::min(deadline, Clock::now() + kPatienceAfterClose);
@@ -403,23 +418,35 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
   }
 }
 
-Task<bool> Call::break_off() {
-  if (sent_whole_ || final_status_ >= 300 || application_.translates_to_http2()) co_return true;
-  co_return co_await application_.break_off(timeout());
+Task<> Call::break_off() {
+  if (sent_whole_ || (final_status_ != 0 && !accepts(final_status_)) || application_.translates_to_http2())
+    co_return;
+  co_await application_.break_off(timeout());
 }
 
-Task<> Call::finish_upload() {
+// A pipe says nothing of delivery, but its host finishes it only after its own upload. A server may do
+// without the rest of a body by saying so, which a crash cannot, unless it has promised to work on it later.
+bool Call::owes_body() {
+  if (!has_body() || (is_call_ && !request_.is_whole()) || !accepts(outcome().status)) return false;
+  if (pipe_ != nullptr) return !pipe_->is_finished();
+  return !is_delivered() && !(application_.wants_no_more() && final_status_ != 202);
+}
+
+Task<bool> Call::finish_upload() {
   Instant moved = Clock::now();
-  while (true) {
+  for (Duration pause = 1ms;; pause = std::min(2 * pause, kAckPeriod)) {
     if (upload()) moved = Clock::now();
-    if (!is_delivering()) co_return;
+    if (!owes_body()) co_return true;
     const Instant now = Clock::now();
-    if (application_.was_reset() || now >= moved + timeout() ||
-        (awaits_client() && now >= request_.deadline()))
+    const bool is_stalled = awaits_client() && now >= request_.deadline();
+    upload_was_cut_ |= is_stalled;
+    if (!(is_uploading_ || sent_whole_) || is_stalled || application_.was_reset() || now >= moved + timeout())
       break;
-    co_await fiber_.wait(now);  // acknowledgements raise no event, so this looks again at every sweep
+    const Alarm alarm(context_.alarms, fiber_, sent_whole_ && pipe_ == nullptr ? now + pause : Fiber::kNever);
+    co_await fiber_.wait(now);  // or until the next sweep
   }
   application_.reset_on_close(true);
+  co_return false;
 }
 
 }  // namespace seawall::proxy

@@ -13,15 +13,22 @@ inline Parser::From sender_of(const Stream& stream) {
   return stream.pipe() != nullptr ? Parser::From::gateway : Parser::From::outside;
 }
 
+/// What a request asks of its server, beyond what its client did.
+struct Asks {
+  bool to_continue = false;  ///< To say when it has read the head. The body does not wait for that.
+  bool to_close = false;
+};
+
 class Call {
  public:
-  /// `application` may be the pipe to another gateway. With `expects_continue` it is asked to say when it has
-  /// read the head. The body does not wait for that.
+  /// `application` may be the pipe to another gateway.
   Call(Context& context, const Service& service, Fiber& fiber, Stream& application, IncomingRequest& request,
-       bool expects_continue = false);
+       Asks asks = {});
 
   /// Before anything else: so many bytes of the head have been sent already.
   void skip(size_t bytes) { unsent_.remove_prefix(bytes); }
+  /// Or, over HTTP/2: gives the server so long to turn the request away while it has none of it to act on.
+  Task<> announce(Duration wait);
 
   /// Reads the answer's next head, which may be an interim one. A call without a key ends when its client
   /// cancels it. Any other request is heard out, since its application would work on.
@@ -35,10 +42,13 @@ class Call {
   /// includes that the application has taken more of what was sent earlier.
   bool upload();
   [[nodiscard]] bool is_uploading() const { return is_uploading_; }
-  /// For an application that has answered and reads on. Ends once the request is delivered, or never will be.
-  Task<> finish_upload();
-  /// For an upload that was cut. False if its application may take the part that it has for the whole.
-  Task<bool> break_off();
+  /// Whether the answer so far is a success for a body that its application lacks. Its client must then not
+  /// get the answer's end before finish_upload() has succeeded.
+  bool owes_body();
+  /// Once the answer is whole. False if that body will never be delivered.
+  Task<bool> finish_upload();
+  /// For an upload that was cut, so that its application does not take the part that it has for the whole.
+  Task<> break_off();
   /// Whether the application's host has acknowledged the request's last byte.
   bool is_delivered();
   /// Whether that host has acknowledged any of it.
@@ -46,8 +56,6 @@ class Call {
   /// Whether its end has been offered for sending. The application may then have it, though its host has not
   /// said so.
   [[nodiscard]] bool may_be_whole() const { return has_offered_end_; }
-  /// Whether some of the request has yet to arrive, and still may.
-  bool is_delivering() { return is_uploading_ || (sent_whole_ && !is_delivered()); }
   /// Whether the client had broken the request off, or let it stall, when the application gave up on it.
   [[nodiscard]] bool upload_was_cut() const { return upload_was_cut_; }
   /// Whether a long body consists of messages, of which one has gone whole. A server acts on each as it
@@ -70,7 +78,7 @@ class Call {
   /// Called once the end of a long body has been sent.
   std::function<void()> on_uploaded;
   /// Called at the answer's final head, with its time. Returns whether the connection may be kept.
-  std::function<bool(Instant, bool had_body)> on_answer;
+  std::function<bool(const Head&, Instant, bool had_body)> on_answer;
   /// Called at a success over HTTP/2, with the time until which its handler may still be reading the body.
   std::function<void(Instant)> on_accepted;
   /// Called as soon as the exchange is over and has left the connection clean, with the time of the answer's
@@ -81,10 +89,14 @@ class Call {
   void add_body(std::string_view more, bool is_last);
   void take_tail();
   bool send_more();
+  void on_client_trouble(Trouble trouble);
   bool has_taken_more();
   /// For how long the other end may do nothing.
   [[nodiscard]] Duration timeout() const;
   [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty() && !holds_tail_; }
+  [[nodiscard]] bool has_body() const {
+    return framing_.kind == Framing::Kind::chunked || !request_.start_of_body().empty();
+  }
   void on_application_gave_up();
   [[nodiscard]] bool is_body_safe_to_leave() const;
   [[nodiscard]] bool may_read_on() const;
@@ -107,16 +119,14 @@ class Call {
   Stream& application_;
   IncomingRequest& request_;
 
-  bool has_key_;
+  detour::Pipe* pipe_;  // of a detour
   bool may_cancel_;
   Framing framing_;
   std::string outgoing_;
   std::string_view unsent_;  // the end of outgoing_
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t body_bytes_ = 0;  // that have been sent, or are in outgoing_
-  std::string withheld_;          // the body behind those
-  size_t padding_ = 0;            // at the end of what has arrived
-  bool holds_tail_ = false;  // while the server may yet turn the stream away, so that it can be sent again
+  bool holds_tail_ = false;       // while the request may yet be refused, so that it can be sent again
   bool has_offered_end_ = false;
   bool is_uploading_ = true;
   bool was_held_up_ = false;  // by the application, which is not the client's fault
@@ -126,7 +136,7 @@ class Call {
   bool watches_host_ = false;
   bool sent_whole_ = false;
   bool is_delivered_ = false;
-  bool expects_continue_;
+  Asks asks_;
   bool has_continued_ = false;
   bool has_spoken_ = false;         // with a head of any kind
   bool would_be_orphaned_ = false;  // by this process's death, in place of being reset
@@ -139,6 +149,7 @@ class Call {
   Instant answered_;
   bool may_reuse_ = false;
   bool is_live_ = false;
+  bool is_call_ = false;  // of gRPC, whose client may wait for the status before it ends its side
   std::optional<Duration> idle_timeout_;
 };
 

@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "base/bytes.hpp"
+#include "proxy/h2/frames.hpp"
 #include "proxy/http/request.hpp"
 #include "proxy/io/socket_transport.hpp"
 
@@ -19,8 +20,6 @@ constexpr size_t kMostTextBytes = size_t{8} * kWindowBytes;
 constexpr size_t kBytesPerWrite = size_t{64} << 10;
 /// Enough to get past a whole window.
 constexpr int kMostReadsForEvent = 32;
-/// With the frames' headers, the PING and TLS, this much fits the smallest packet of IPv6.
-constexpr size_t kOnePacketBytes = 1100;
 
 using PingData = std::array<std::uint8_t, 8>;
 
@@ -54,7 +53,6 @@ Http2Transport::Http2Transport(Poller& poller, std::unique_ptr<Transport> socket
 
 void Http2Transport::on_field(std::int32_t stream, std::string_view name, std::string_view value) {
   if (stream != stream_.id || ending_ == Io::failed) return;
-  stream_.has_answer = true;
   if (!stream_.answer.add_field(name, value)) ending_ = Io::failed;
 }
 
@@ -95,15 +93,12 @@ void Http2Transport::on_frame(const nghttp2_frame& frame) {
       if ((frame.hd.flags & NGHTTP2_FLAG_ACK) != 0) on_ping_acknowledged(frame.ping.opaque_data);
       break;
     case NGHTTP2_GOAWAY:
-      if (frame.goaway.last_stream_id < stream_.id) on_refusal();
+      stream_.was_reset_by_peer |= frame.goaway.last_stream_id < stream_.id && !stream_.is_closed;
       break;
     case NGHTTP2_RST_STREAM:
       stream_.was_reset_by_peer |= is_ours;
-      // HAProxy also says REFUSED_STREAM when its own server drops a request, which may have run. By then it
-      // has acknowledged a PING that came in the same packet.
-      if (is_ours && frame.rst_stream.error_code == NGHTTP2_REFUSED_STREAM && stream_.is_sent &&
-          stream_.sent_bytes <= kOnePacketBytes)
-        on_refusal();
+      stream_.wants_no_more |=
+          is_ours && frame.rst_stream.error_code == NGHTTP2_NO_ERROR && stream_.answer.has_ended();
       break;
     case NGHTTP2_HEADERS:
       if (is_ours) stream_.answer.end_block(ends_stream, text_.for_appending());
@@ -121,12 +116,7 @@ void Http2Transport::on_ping_acknowledged(std::span<const std::uint8_t> data) {
     stream_.owes_continue = !std::exchange(stream_.is_confirmed, true);
   // A server also acknowledges a PING behind a head that it has turned away.
   if (stream_.id > 0 && !stream_.is_closed && std::ranges::equal(data, ping_for_head(stream_.id)))
-    stream_.is_head_confirmed = !stream_.is_refused;
-}
-
-void Http2Transport::on_refusal() {
-  stream_.is_refused |=
-      !stream_.is_confirmed && !stream_.is_head_confirmed && !stream_.has_answer && !stream_.is_closed;
+    stream_.is_head_confirmed = true;
 }
 
 Task<bool> Http2Transport::open(Fiber& fiber, Instant deadline) {
@@ -141,7 +131,30 @@ Task<bool> Http2Transport::open(Fiber& fiber, Instant deadline) {
   co_return true;
 }
 
+void Http2Transport::hold_request() {
+  flush();  // so that the request's frame is the next
+  is_holding_ = true;
+}
+
+// nginx and nghttp2 count a stream from its frame's header on, and so include it in a later GOAWAY.
+void Http2Transport::announce() {
+  if (stream_.is_refused || !unsent_.empty()) return;
+  const bool is_framed = session_.send(unsent_.for_appending(), kFrameHeaderBytes) && !unsent_.empty();
+  std::string_view header = unsent_.view().substr(0, kFrameHeaderBytes);
+  stream_.is_refused = !is_framed || wire_.try_send(header) != Io::done;
+  if (!stream_.is_refused) unsent_.consume(kFrameHeaderBytes);
+}
+
+void Http2Transport::release_request() {
+  expect_input();
+  for (int reads = 0; reads < kMostReadsForEvent && fetch() == Io::done;) ++reads;
+  stream_.is_refused |= stream_.is_closed || ending_ != Io::done || !text_.empty() ||
+                        nghttp2_session_want_read(session_.get()) == 0;
+  is_holding_ = stream_.is_refused;
+}
+
 Io Http2Transport::flush() {
+  if (is_holding_) return Io::blocked;
   while (!is_shut_down_) {
     if (!session_.send(unsent_.for_appending(), kBytesPerWrite)) return ending_ = Io::failed;
     if (unsent_.empty()) return Io::done;
@@ -182,6 +195,7 @@ void Http2Transport::on_part_ready() {
 // A request that was given up on its way must not arrive later, which only the connection's reset ensures.
 bool Http2Transport::withdraw_request() {
   if (is_shut_down_ || ending_ != Io::done) return false;
+  if (is_holding_) return true;
   if (!stream_.is_closed) {
     const size_t on_the_way = unacknowledged_bytes();
     if (on_the_way > 0 && (stream_.is_sent || on_the_way >= stream_.sent_bytes)) return false;
@@ -249,13 +263,15 @@ void Http2Transport::submit_request() {
   head.remove("Host");
   add_h2_fields(fields, head.fields);
   for (const nghttp2_nv& field : fields) stream_.head_bytes += field.namelen + field.valuelen + 32;
-  const bool has_body = !request.done() || !request.body().empty() || !request.trailers().empty();
+  const bool has_body = !request.done() || !request.body().empty() || !request.trailers().empty() ||
+                        request.framing().kind == Framing::Kind::chunked;
   stream_.answer = Http2Answer(head.method == "HEAD");
-  stream_.id = takes_requests()
+  stream_.id = takes_requests() && !exceeded_head_limit()
                    ? nghttp2_submit_request(session_.get(), nullptr, fields.data(), fields.size(),
                                             has_body ? H2Session::body() : nullptr, nullptr)
                    : -1;
   stream_.is_refused = stream_.id < 0;
+  if (is_holding_) announce();
 }
 
 ssize_t Http2Transport::read_body(std::int32_t /*stream*/, std::span<char> into, std::uint32_t& flags) {

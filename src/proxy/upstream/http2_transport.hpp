@@ -4,6 +4,9 @@
 // A PING follows each request. Its acknowledgement proves that the request was read, and is shown as a
 // 100 Continue. Strangers never share a connection, since one of them could make the server end it
 // (journal/decisions/proxy/http2-to-applications.md).
+//
+// Neither GOAWAY nor REFUSED_STREAM proves that a request has not run. So one counts as refused only if its
+// head has never left this process (journal/decisions/proxy/no-word-frees-a-sent-request.md).
 #pragma once
 
 #include "proxy/h2/session.hpp"
@@ -40,6 +43,9 @@ class Http2Transport final : public Transport, H2Session::Handler {
   [[nodiscard]] bool translates_to_http2() const override { return true; }
   [[nodiscard]] bool refused_request() const override { return stream_.is_refused; }
   [[nodiscard]] bool exceeded_head_limit() const override;
+  void hold_request() override;
+  void release_request() override;
+  [[nodiscard]] bool wants_no_more() const override { return stream_.wants_no_more; }
   void ask_to_confirm_again() override;
   void ask_to_confirm_head() override { pings_next_head_ = true; }
   [[nodiscard]] bool confirmed_head() const override { return stream_.is_head_confirmed; }
@@ -64,10 +70,10 @@ class Http2Transport final : public Transport, H2Session::Handler {
     bool is_head_confirmed = false;
     bool is_confirmed = false;
     bool owes_continue = false;
-    bool has_answer = false;  // or an interim one
     bool is_closed = false;
     bool is_cut = false;  // closed before both sides had ended
     bool was_reset_by_peer = false;
+    bool wants_no_more = false;
     bool is_refused = false;
   };
 
@@ -85,7 +91,8 @@ class Http2Transport final : public Transport, H2Session::Handler {
   size_t take(std::string_view bytes);
   void submit_request();
   void on_ping_acknowledged(std::span<const std::uint8_t> data);
-  void on_refusal();
+  /// Sends the frame header of a held request.
+  void announce();
   /// Writes all frames that flow control allows.
   Io flush();
   /// One read from the wire.
@@ -104,6 +111,7 @@ class Http2Transport final : public Transport, H2Session::Handler {
   std::vector<Field> trailers_;  // for the end of the request that is being written
   Io ending_ = Io::done;         // of the wire
   bool pings_next_head_ = false;
+  bool is_holding_ = false;  // for good, once the held request is refused
   bool has_settings_ = false;
   bool is_shut_down_ = false;
 };

@@ -21,6 +21,7 @@ class Lingering {
     void put_off(Lingering& lingering, Instant until) {
       lingering_ = &lingering;
       until_ = std::max(until_, until);
+      lingering.latest_ = std::max(lingering.latest_, until);
     }
     [[nodiscard]] Instant until() const { return until_; }
 
@@ -38,11 +39,14 @@ class Lingering {
   /// Call it a few times a second.
   void sweep(Instant now);
   [[nodiscard]] bool empty() const { return streams_.empty(); }
+  /// The latest time to which any close has been put off, here or in a pool.
+  [[nodiscard]] Instant latest() const { return latest_; }
   [[nodiscard]] const Streams& streams() const { return streams_; }
 
  private:
   size_t most_;
   Streams streams_;
+  Instant latest_;
 };
 
 }  // namespace seawall::proxy

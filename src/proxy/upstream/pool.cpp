@@ -46,6 +46,10 @@ Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint 
   co_return stream;
 }
 
+Duration Pool::Link::time_to_hear_close() const {
+  return round_trip * 5 / 4 + kTimeToClose;
+}
+
 Pool::Lease::Lease(Pool& pool, Member& member, Link link)
     : pool_(pool), member_(member), link_(std::move(link)) {
   ++member_.load->busy;
@@ -55,13 +59,19 @@ Pool::Lease::~Lease() {
   --member_.load->busy;
 }
 
+BodyGuard Pool::Lease::guard_for(const Head& request, std::string_view start_of_body, bool is_long) const {
+  if (link_.stream->translates_to_http2()) return BodyGuard::none;
+  return member_.body_reuse.guard_for(request.method, start_of_body, is_long);
+}
+
 // After a pass that is out of date the connection still rests, unused, so that the next one overlaps it.
-bool Pool::Lease::on_answer(Instant now, bool had_body) {
+bool Pool::Lease::on_answer(const Head& answer, Instant now, bool had_body) {
   link_.had_body = had_body;
   if (pool_.protocol_ == Protocol::http2) return link_.stream->translates_to_http2();
   member_.body_reuse.on_alive(link_.opened, now);
+  member_.body_reuse.on_answer(answer);
   if (had_body && member_.body_reuse.count_body(now)) pool_.request_trial(member_.endpoint);
-  return !had_body || member_.body_reuse.has_passed();
+  return !had_body || member_.body_reuse.skips_bodies();
 }
 
 void Pool::Lease::give_back(Instant answered, std::optional<Duration> idle_timeout) {
@@ -161,7 +171,7 @@ Task<> Pool::send_ahead(Fiber& fiber, Member& member, Link& link, const Use& use
   const Lease while_waiting(*this, member, {});
   link.stream->reset_on_close(true);
   if (std::string_view unsent = use.first_byte; link.stream->try_send(unsent) == Io::done) {
-    const Instant until = Clock::now() + link.round_trip * 5 / 4 + kTimeToClose;
+    const Instant until = Clock::now() + link.time_to_hear_close();
     const Alarm alarm(*use.alarms, fiber, until);
     while (Clock::now() < until) co_await fiber.wait(until);
     link.sent_ahead = use.first_byte.size();

@@ -11,8 +11,8 @@
 // send its first byte ahead, which runs nothing and ends the idleness. A close from before it arrives within
 // a round trip, and the request then takes a new connection.
 //
-// Over HTTP/2, GOAWAY settles a request that crosses a close, and no body can be mistaken for a request. So
-// neither trial is needed.
+// Over HTTP/2 the header of its first frame goes ahead instead (Call::announce()). There GOAWAY warns of a
+// close, and no body can be mistaken for a request, so neither trial is needed.
 //
 // Unless its user says otherwise, a connection ends in a reset, also when the process dies. After an orderly
 // close the kernel would go on sending a request that had been given up.
@@ -57,6 +57,8 @@ class Pool {
     bool had_body = false;  // with its last request
     bool is_reused = false;
     bool is_stale = false;  // it has rested for so long that its server may be gone
+
+    [[nodiscard]] Duration time_to_hear_close() const;
   };
 
  public:
@@ -81,9 +83,13 @@ class Pool {
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
     /// How many of the request's bytes have been sent already.
     [[nodiscard]] size_t sent_ahead() const { return link_.sent_ahead; }
+    /// From something being sent until a close from before its arrival would be here.
+    [[nodiscard]] Duration time_to_hear_close() const { return link_.time_to_hear_close(); }
+    [[nodiscard]] BodyGuard guard_for(const Head& request, std::string_view start_of_body,
+                                      bool is_long) const;
     /// Call it at an answer's final head. Returns false if the connection will be closed for having had a
     /// body.
-    bool on_answer(Instant now, bool had_body);
+    bool on_answer(const Head& answer, Instant now, bool had_body);
     /// After a whole exchange, whose answer began at `answered`. `idle_timeout` is what the application's
     /// Keep-Alive field says, if anything.
     void give_back(Instant answered, std::optional<Duration> idle_timeout);

@@ -72,12 +72,12 @@ Task<std::optional<Trouble>> Detour::run(std::function<bool(const Head&)> withho
     co_return std::nullopt;
   }
   parser.head().remove_hop_by_hop();
-  if (parser.done()) {
-    co_await reply_.send_whole(parser.take_message());
-  } else if (const auto trouble = co_await pass_in_parts()) {
-    co_return trouble;
+  if (!parser.done()) co_return co_await pass_in_parts();
+  if (call_.owes_body() && !co_await call_.finish_upload()) {
+    ++context_.counters.lost_detours();
+    co_return Trouble{Refusal::outcome_unknown};
   }
-  if (outcome().status < 300) co_await call_.finish_upload();
+  co_await reply_.send_whole(parser.take_message());
   co_return std::nullopt;
 }
 
@@ -110,7 +110,8 @@ Task<std::optional<Trouble>> Detour::pass_in_parts() {
             co_await reply_.send_part(part, parser.done(), kClientPatience, parser.trailers()))
       co_return Trouble{std::nullopt, *broken};
     if (parser.done()) co_return std::nullopt;
-    if (co_await call_.read_more(Fiber::kNever, patience, true) != Io::done || withholds_end())
+    if (co_await call_.read_more(Fiber::kNever, patience, true) != Io::done || withholds_end() ||
+        (parser.done() && !co_await call_.finish_upload()))
       co_return Trouble{std::nullopt, request_.is_abandoned() ? Ending::broken : Ending::answer_cut};
   }
 }

@@ -24,6 +24,8 @@ class Detour {
                                    std::function<void(Placed)> on_placed);
   [[nodiscard]] Outcome outcome() const { return call_.outcome(); }
   [[nodiscard]] bool host_was_heard() { return host_.pipe()->was_heard(); }
+  /// Once, after the host has said that the request found room short.
+  bool take_shortage() { return host_.pipe()->take_shortage(); }
 
  private:
   Task<std::optional<Trouble>> read_final_head();

@@ -6,6 +6,7 @@ namespace seawall::proxy {
 
 /// For the supervisor to hear of a request, before it may end a drain.
 constexpr Duration kTimeToReport = 1s;
+constexpr Duration kReviewPeriod = 250ms;
 
 // What came during the drain counts only in the last stage, or a lone gateway would never get there. That
 // stage lasts for as long as an outcome is awaited, so at its usual end no further request may run.
@@ -28,6 +29,13 @@ void Server::sweep_for_drain(Instant now) {
   for (const Seat& seat : seats_) {
     if (seat.connection) drain_work_ = std::max(drain_work_, kind_of(*seat.connection, seat.predates_drain));
   }
+  // The process's end would take from their handlers the bodies that they have accepted and not yet read.
+  const bool has_pooled = std::ranges::any_of(services_, [](const auto& entry) {
+    return entry.second->application_http2 && entry.second->pool.connections() > 0;
+  });
+  if (now < context_.lingering.latest() && (has_pooled || !context_.lingering.empty()))
+    drain_work_ = std::max(drain_work_, is_closing() ? outcome : transfer);
+  if (drain_work_ != none) sweeper_.set_no_later_than(now + kReviewPeriod);
 }
 
 }  // namespace seawall::proxy

@@ -20,7 +20,7 @@ class TurnAtHome final : public Turn {
     if (!std::exchange(has_passed_, true) && reply_.sent_bytes() == 0 && reply_.status() == 0)
       home_.try_send(proof);
   }
-  void on_shortage() override {}
+  void on_shortage() override { home_.pipe()->say_shortage(); }
   void on_refused(Refusal, bool) override {}
 
  private:
