@@ -15,7 +15,7 @@ from rig.client import Pool, request_bytes, tally
 from rig.mesh import Mesh
 from rig.network import spread
 from rig.open_bug import excused_if
-from rig.shell import paced, require, sh, spawn, until
+from rig.shell import paced, require, spawn, until
 from test_application_deploys import logged, start_nginx
 
 NODE = """
@@ -115,7 +115,9 @@ def pay_through_reloads(mesh, server):
     keys = [line[0] for line in logged()]
     assert len(keys) == len(set(keys))
     print(tally(answers))
-    assert tally(answers).keys() <= {"200", "502 outcome_unknown"}
+    # A stall can get a payment refused, which must then not have run.
+    assert all(answer.status in (200, 502) or f"pay-{n}" not in keys for n, answer in enumerate(answers))
+    assert len(paid) > 500
     return tally(answers)
 
 
