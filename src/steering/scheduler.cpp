@@ -39,15 +39,30 @@ Decision::Change by_name(const ActionChange& change, const Layout& layout) {
           std::string(to_string(change.to)), change.reason};
 }
 
-/// An old file must not bring back a site that is under repair, or wake a planner that was told to rest.
-void take_overrides(State& state, const State& imported) {
+/// An old file must not bring back a site that is under repair, take out one that has returned since, or wake
+/// a planner that was told to rest.
+void take_overrides(State& state, State& imported, const Layout& layout, std::uint64_t term) {
   static_assert(Mode::automatic < Mode::advise && Mode::advise < Mode::frozen);
   state.mode = std::max(state.mode, imported.mode);
-  for (size_t link = 0; link < state.pins.size(); ++link) {
-    if (!state.pins[link]) state.pins[link] = imported.pins[link];
-  }
-  for (size_t site = 0; site < state.drained.size(); ++site) {
-    if (imported.drained[site]) state.drained[site] = true;
+  const auto takes = [&](const std::string& site, const std::string& subject) {
+    const Stamp written = stamp_of(imported.stamps[site], subject);
+    const Stamp known = stamp_of(state.stamps[site], subject);
+    if (is_superseded(written, known)) return false;
+    // A command that this store had lost keeps its stamp, since a site that is away may hold a later one.
+    if (written > known && written.term < term) {
+      state.stamps[site][subject] = written;
+    } else {
+      state.stamp(site, subject, term);
+    }
+    return true;
+  };
+  for (size_t site = 0; site < layout.sites.size(); ++site) {
+    const std::string& name = layout.sites[site].name;
+    if (imported.drained[site] && !state.drained[site]) state.drained[site] = takes(name, kDrain);
+    for (const LinkIndex link : layout.sites[site].links) {
+      if (imported.pins[link] && !state.pins[link] && takes(name, layout.links[link].name))
+        state.pins[link] = imported.pins[link];
+    }
   }
   state.other_pins.insert(imported.other_pins.begin(), imported.other_pins.end());
   state.other_drains.insert(imported.other_drains.begin(), imported.other_drains.end());
@@ -424,17 +439,7 @@ void Scheduler::import(State imported, Instant now) {
   next.plan = imported.plan;
   next.baseline = imported.baseline;
   next.shaping_tries_left = imported.shaping_tries_left;
-  take_overrides(next, imported);
-  next.stamp_changes(state_, *layout_, term_);
-  for (size_t link = 0; link < next.pins.size(); ++link) {
-    // A pin that this store had lost keeps its own stamp, since a site that is away may hold a later one.
-    const Layout::Link& pinned = layout_->links[link];
-    const std::string& site = layout_->sites[pinned.site].name;
-    const Stamp first = stamp_of(imported.stamps[site], pinned.name);
-    if (next.pins[link] != state_.pins[link] && first > stamp_of(stamps(pinned.site), pinned.name) &&
-        first.term < term_)
-      next.stamps[site][pinned.name] = first;
-  }
+  take_overrides(next, imported, *layout_, term_);
   if (imported.plan != imported.baseline) next.overloaded_at = now;
   if (imported.clients.total_activity() > state_.clients.total_activity()) {
     // What was learnt elsewhere goes before what is announced here now. Our own flaps are the ones that
@@ -515,9 +520,11 @@ void Scheduler::obey(State next, const std::string& cause, bool force, Instant n
   };
   const announce::Families had = has_transit(before);
   const announce::Families left = has_transit(after);
-  // While none is sure, any may be the last. An import must still work, since sites may start after it.
-  const bool takes_one = had != 0 || (cause != "import" && layout_->sites_with_transit(after) <
-                                                               layout_->sites_with_transit(before));
+  // While none is sure, any may be the last. An import needs only one in its orders, since sites may start
+  // after it.
+  const size_t ordered = layout_->sites_with_transit(after);
+  const bool takes_one =
+      had != 0 || (ordered < layout_->sites_with_transit(before) && (cause != "import" || ordered == 0));
   if (!force && left == 0 && takes_one) {
     throw InputError(
         "no transit would be left with an announcement, so most of the internet would have no route");

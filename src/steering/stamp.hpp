@@ -32,4 +32,9 @@ inline Stamp stamp_of(const Stamps& stamps, const std::string& subject) {
   return found == stamps.end() ? Stamp{} : found->second;
 }
 
+/// Whether a later command has replaced one in a plan's file. One that was written by hand has no stamp.
+inline bool is_superseded(Stamp written, Stamp known) {
+  return written != Stamp{} && written < known;
+}
+
 }  // namespace seawall::steering

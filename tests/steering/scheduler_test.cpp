@@ -632,6 +632,34 @@ TEST_F(SchedulerTest, RefusesAPlanWhoseDrainsWouldLeaveNoRoute) {
   EXPECT_THAT(scheduler->state().drained, ElementsAre(true, false, false));
 }
 
+TEST_F(SchedulerTest, AnOlderPlanBringsBackNoDrainOrPinThatWasLiftedSince) {
+  scheduler->drain({0}, true, false, now);
+  scheduler->pin({2}, ExportAction::withdraw, false, now);
+  const nlohmann::json exported = export_plan(scheduler->state(), *layout, now);
+  scheduler->drain({0}, false, false, now);
+  scheduler->pin({2}, std::nullopt, false, now);
+  const std::array<SiteOverrides, 2> later{
+      {{.stamps = scheduler->stamps(0)}, {.stamps = scheduler->stamps(1)}}};
+
+  for (const bool sites_report_first : {true, false}) {
+    take_over(State(*layout, now), 1);
+    for (SiteIndex site = 0; sites_report_first && site < 2; ++site)
+      scheduler->recall(site, later[site], now);
+    scheduler->import(read_exported_plan(exported, *layout, now), now);
+    EXPECT_EQ(is_plain(), sites_report_first);
+    for (SiteIndex site = 0; site < 2; ++site) scheduler->recall(site, later[site], now);
+    EXPECT_TRUE(is_plain());
+  }
+}
+
+TEST_F(SchedulerTest, RefusesAPlanThatDrainsTheLastSiteBeforeAnyHasReported) {
+  scheduler->drain({0, 1}, true, true, now);
+  take_over(scheduler->state(), 1);
+  const nlohmann::json plan{{"format", 1}, {"plan", nlohmann::json::object()}, {"drained", {"s2"}}};
+  EXPECT_THROW(scheduler->import(read_exported_plan(plan, *layout, now), now), InputError);
+  EXPECT_THAT(scheduler->state().drained, ElementsAre(true, true, false));
+}
+
 TEST_F(SchedulerTest, RefusesPlansThatAreNotForThisMesh) {
   for (const char* text :
        {R"([])", R"({"format": 2, "plan": {}})", R"({"format": 1, "plan": {"s9/a": "withdraw"}})",
