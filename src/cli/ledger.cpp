@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/key_resolving.hpp"
+#include "cli/silent_gateways.hpp"
 
 namespace seawall::cli {
 namespace {
@@ -28,6 +29,7 @@ struct Options {
   int answer_status = 200;
   std::string answer_type = "application/json";
   std::string origin;
+  std::string gateway;
   bool force = false;
 };
 
@@ -83,12 +85,16 @@ void print_ledger(const Json& ledger) {
 }
 
 void show_ledger(Context& context, Json ledger) {
-  const auto sections = node_sections(context.call("GET", "/v1/status"), false);
+  const Json mesh = context.call("GET", "/v1/status");
+  const auto sections = node_sections(mesh, false);
   for (Json& voter : ledger.at("voters")) {
     const auto section = sections.find(voter.at("name"));
     if (section != sections.end()) voter.update(section->second);
   }
-  context.print(ledger, [&] { print_ledger(ledger); });
+  context.print(ledger, [&] {
+    print_ledger(ledger);
+    print_tables({describe_silent_gateways(mesh)});
+  });
 }
 
 /// One that has just died is still reported as up.
@@ -187,6 +193,20 @@ void add_lost_commands(CLI::App& group, Context& context, const std::shared_ptr<
   group.add_subcommand("lost", "List the keys whose outcome was lost")
       ->callback([&context, options] { show_lost(context, api_at_a_gateway(context), options->as_csv); })
       ->add_flag("--csv", options->as_csv, "As a list to fill in for resolve-all");
+  group
+      .add_subcommand("stopped",
+                      "Let the keys expire that a silent gateway holds, once you know it has ended")
+      ->callback([&context, options] {
+        const Json result = context.call("POST", api_at_a_gateway(context) + "/stopped", {},
+                                         Json{{"gateway", options->gateway}});
+        context.print(result, [&] {
+          fmt::print("Claims ended: {}. Their outcomes stay lost for one retention from now.\n",
+                     result.at("claims").get<size_t>());
+        });
+      })
+      ->add_option("gateway", options->gateway, "Its name, as `seawall status` gives it")
+      ->type_name("NAME")
+      ->required();
   CLI::App* command = group.add_subcommand("resolve-all", "Say what became of many lost outcomes at once");
   command
       ->add_option("file", options->list_file, "The list from `lost --csv`, with done or not-run as outcomes")

@@ -14,7 +14,10 @@ constexpr int kMaxRepeats = 8;
 bool make_room(Attempts& attempts, const Attempt& attempt, Via via) {
   const bool is_release = attempt.state == State::released;
   const Attempt* leading = leading_attempt(attempts);
-  if (is_release && leading != nullptr && !leading->is_open()) return false;
+  // Beside an outcome a claim makes no difference, unless that may yet turn out to be a superseded failure.
+  if (is_release && leading != nullptr && !leading->is_open() &&
+      !(leading->has_failed() && (via == Via::log || is_superseded(*leading, attempts))))
+    return false;
   const bool crowded = (is_release || via == Via::owner) &&
                        std::ranges::count(attempts, State::released, &Attempt::state) >= kMaxReleases;
   if (!crowded && attempts.size() < storage::kMaxGroup) return true;
@@ -25,19 +28,35 @@ bool make_room(Attempts& attempts, const Attempt& attempt, Via via) {
   return true;
 }
 
+/// The last leads.
+enum class Tier : std::uint8_t { superseded_failure, open, failure, superseded_success, outcome };
+
+Tier tier_of(const Attempt& attempt, const Attempts& attempts, bool has_late_success) {
+  if (attempt.is_open()) return Tier::open;
+  if (is_superseded(attempt, attempts))
+    return attempt.has_failed() ? Tier::superseded_failure : Tier::superseded_success;
+  // Otherwise the state decides, since a copy that came through a voter of 0.5.0 may not show its failure.
+  return attempt.has_failed() && has_late_success ? Tier::failure : Tier::outcome;
+}
+
 }  // namespace
+
+bool join_attempt(Attempt& known, const Attempt& copy) {
+  const bool rises = copy.state > known.state;
+  const bool fails = copy.has_failed() && !known.has_failed() && known.origin != OriginId();
+  const bool is_news = rises || fails || copy.stamp > known.stamp;
+  known.stamp = std::max(known.stamp, copy.stamp);
+  if (rises) {
+    known.state = copy.state;
+    known.time_s = copy.time_s;
+  }
+  if (fails) known.set_failed(true);
+  return is_news;
+}
 
 Attempt* merge_attempt(Attempts& attempts, const Attempt& attempt, Via via) {
   for (Attempt& known : attempts) {
-    if (!known.is_same(attempt)) continue;
-    const bool rises = attempt.state > known.state;
-    if (!rises && attempt.stamp <= known.stamp) return nullptr;
-    known.stamp = std::max(known.stamp, attempt.stamp);
-    if (rises) {
-      known.state = attempt.state;
-      known.time_s = attempt.time_s;
-    }
-    return &known;
+    if (known.is_same(attempt)) return join_attempt(known, attempt) ? &known : nullptr;
   }
   if (!make_room(attempts, attempt, via)) return nullptr;
   Attempt& added = attempts.emplace_back(attempt);
@@ -46,12 +65,44 @@ Attempt* merge_attempt(Attempts& attempts, const Attempt& attempt, Via via) {
   return &added;
 }
 
+Attempt supersede(const Attempt& attempt) {
+  return {.key = attempt.key,
+          .owner_run = attempt.owner_run,
+          .number = attempt.number + kSupersededStep,
+          .state = State::freed};
+}
+
+bool is_superseded(const Attempt& attempt, const Attempts& attempts) {
+  return std::ranges::any_of(attempts, [&](const Attempt& record) {
+    return record.owner_run == attempt.owner_run && record.number == attempt.number + kSupersededStep;
+  });
+}
+
 const Attempt* leading_attempt(const Attempts& attempts) {
+  if (attempts.size() <= 1) return attempts.empty() || !attempts[0].holds_key() ? nullptr : attempts.data();
+  const bool has_late_success = std::ranges::any_of(attempts, [&](const Attempt& one) {
+    return one.holds_key() && tier_of(one, attempts, false) == Tier::superseded_success;
+  });
+  // Of claims that split the vote, the highest is the one that goes on.
+  const auto rank_of = [&](const Attempt& one) {
+    return std::tuple(tier_of(one, attempts, has_late_success), one.state, !one.is_supplied(), one.owner_run,
+                      one.number);
+  };
   const Attempt* leading = nullptr;
   for (const Attempt& attempt : attempts) {
-    if (attempt.holds_key() && (leading == nullptr || attempt.state > leading->state)) leading = &attempt;
+    if (attempt.holds_key() && (leading == nullptr || rank_of(attempt) > rank_of(*leading)))
+      leading = &attempt;
   }
   return leading;
+}
+
+const Attempt* open_original(const Attempt& outcome, const Attempts& attempts) {
+  if (!outcome.is_supplied()) return nullptr;
+  const auto* found = std::ranges::find_if(attempts, [&](const Attempt& one) {
+    return one.state == State::claimed && one.owner_run == outcome.owner_run &&
+           one.binding() == outcome.binding();
+  });
+  return found == attempts.end() ? nullptr : found;
 }
 
 bool reuses_key(const Attempt& later, const Attempt& outcome, Duration between, Duration retention) {
@@ -70,10 +121,10 @@ std::optional<OriginId> origin_for_repeat(const Attempts& attempts) {
   const Attempt* leading = leading_attempt(attempts);
   if (leading == nullptr || !leading->is_open() || leading->origin == OriginId()) return std::nullopt;
   const auto is_elsewhere = [&](const Attempt& one) {
-    return one.is_open() && one.origin != leading->origin;
+    return one.holds_key() && one.sent_from() != leading->origin;
   };
   if (std::ranges::any_of(attempts, is_elsewhere) ||
-      std::ranges::count_if(attempts, &Attempt::is_open) > kMaxRepeats)
+      std::ranges::count_if(attempts, &Attempt::holds_key) > kMaxRepeats)
     return std::nullopt;
   return leading->origin;
 }

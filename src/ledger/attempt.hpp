@@ -11,7 +11,7 @@ namespace seawall::ledger {
 
 /// The version of the roster that opened a term.
 using TermNumber = Tagged<struct TermNumberTag, std::uint32_t>;
-/// A hash of the origin's name, or 0 if that is not known.
+/// An odd hash of the origin's name, or 0 if that is not known.
 using OriginId = Tagged<struct OriginIdTag, std::uint32_t>;
 
 /// It only rises. The numbers are stored.
@@ -35,6 +35,8 @@ enum class Request : std::uint8_t {
 
 /// Added to an attempt's number for an outcome that is put in its place. No run makes so many.
 constexpr std::uint64_t kSuccessorStep = std::uint64_t{1} << 48;
+/// Added to an attempt's number for the record that says it is superseded. See supersede().
+constexpr std::uint64_t kSupersededStep = kSuccessorStep / 2;
 
 /// How often an owner renews the claim of a running request. The shortest retention is five times that.
 constexpr Duration kRenewalPeriod = 1min;
@@ -48,7 +50,7 @@ struct Attempt {
   std::uint64_t number = 0;  ///< Unique within the owner's run.
   TermNumber stamp;          ///< The latest term in which a voter heard of it from an owner.
   std::int32_t time_s = 0;   ///< Of its last change. Stored, the voter's running time. In a message, the age.
-  OriginId origin;
+  OriginId origin;           ///< An outcome's lacks its lowest bit if it is a failure.
   State state = State::claimed;
   Request request = Request::update;  ///< Only from an owner.
   std::uint8_t binding_size = 0;
@@ -65,8 +67,21 @@ struct Attempt {
   }
   /// By an operator, who may correct it, or as the copy of a redirect.
   [[nodiscard]] bool is_supplied() const { return number >= kSuccessorStep; }
+  /// It is no attempt, and was made by supersede().
+  [[nodiscard]] bool is_supersession() const {
+    return state == State::freed && (number & kSupersededStep) != 0;
+  }
   [[nodiscard]] bool is_open() const { return state <= State::lost; }
   [[nodiscard]] bool holds_key() const { return state != State::released && state != State::freed; }
+
+  /// Whether it ended with a status for which is_failure() holds. Releases up to 0.5.0 did not record that.
+  [[nodiscard]] bool has_failed() const {
+    return !is_open() && origin != OriginId() && origin.value % 2 == 0;
+  }
+  void set_failed(bool has_failed) {
+    if (origin != OriginId()) origin.value = has_failed ? origin.value & ~1U : origin.value | 1U;
+  }
+  [[nodiscard]] OriginId sent_from() const { return has_failed() ? OriginId{origin.value | 1U} : origin; }
 };
 
 using Attempts = absl::InlinedVector<Attempt, 2>;
@@ -77,17 +92,29 @@ enum class Via : std::uint8_t { owner, log };
 /// Returns the set's copy of the attempt if that changed, and otherwise null. The blob is left to the caller.
 Attempt* merge_attempt(Attempts& attempts, const Attempt& attempt, Via via = Via::owner);
 
-/// The attempt that decides what a repeat is told: the furthest on, of those that hold the key. Null if the
-/// key is free.
+/// Raises `known` to what another copy of it says. Returns whether that was news.
+bool join_attempt(Attempt& known, const Attempt& copy);
+
+/// The record that lets a later attempt go ahead of one without an outcome. It must be stored first. To a
+/// voter of 0.5.0 it is an attempt that was freed.
+Attempt supersede(const Attempt& attempt);
+bool is_superseded(const Attempt& attempt, const Attempts& attempts);
+
+/// The attempt that decides what a repeat is told, or null if the key is free. It does not depend on their
+/// order (models/supersede.pml). An outcome leads an open attempt. But a superseded attempt's failure says
+/// nothing of the later ones, so it comes last, and its success leads only their failures and open attempts.
 const Attempt* leading_attempt(const Attempts& attempts);
 
 /// Whether `later` holds the key, and came so long after that outcome that it may be a new use of the key.
 bool reuses_key(const Attempt& later, const Attempt& outcome, Duration between, Duration retention);
 
+/// The open attempt that `outcome` is a copy of or was supplied for, or null.
+const Attempt* open_original(const Attempt& outcome, const Attempts& attempts);
+
 /// A copy of the leading attempt, which must exist, under a number that none of these has.
 Attempt successor_of(const Attempts& attempts);
 
-/// The origin that has every attempt that holds the key, if they are all open and a repeat may join them.
+/// The origin that has every attempt that holds the key, if an open one leads and a repeat may join them.
 std::optional<OriginId> origin_for_repeat(const Attempts& attempts);
 
 }  // namespace seawall::ledger

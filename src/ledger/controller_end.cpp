@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "identity/profile.hpp"
+#include "ledger/membership/retention.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -114,8 +115,8 @@ void ControllerEnd::tick(Instant now) {
   std::string summary = fmt::format("{} {} {} {} {}", station_.roster().version(), hash_of(known.wish),
                                     known.expired.count(), known.ledgers.size(), known.deleted_sites.size());
   known.key_record = registrar_.review(
-      station_.roster().key_record(), key_uses_in(known.healths, station_.roster()),
-      node_.config().ledger.retention, last_.stuck_ranges == 0, now, marked_uses_in(known.healths));
+      station_.roster().key_record(), key_uses_in(known.healths, station_.roster()), retention(known.healths),
+      last_.stuck_ranges == 0, now, marked_uses_in(known.healths));
   summary += known.key_record->SerializeAsString();
   for (const auto& [site, kept_since_ms] : known.sites) summary += site + ' ';
   for (const auto& [node, health] : known.healths)
@@ -152,33 +153,37 @@ void ControllerEnd::load() {
 }
 
 PlacementInputs ControllerEnd::inputs() const {
-  PlacementInputs inputs{
-      .wish = roster_of(node_.config()),
-      .expired = losses_.expired(station_.roster(), node_.config().ledger.retention, Clock::now()),
-      .new_ledger = secret_number() | 1,
-      .absences = absences_.absences(),
-      .least_version = has_lost_rosters_ ? least_version_of(store_) : 0,
-      .replaced_ms = replacement_of(store_.epoch(), station_.roster()),
-      .resumed_ms = store_.epoch().resumed_ms,
-      .deleted_sites = node_.profile().deleted_sites};
+  PlacementInputs inputs{.wish = roster_of(node_.config()),
+                         .new_ledger = secret_number() | 1,
+                         .absences = absences_.absences(),
+                         .least_version = has_lost_rosters_ ? least_version_of(store_) : 0,
+                         .replaced_ms = replacement_of(store_.epoch(), station_.roster()),
+                         .resumed_ms = store_.epoch().resumed_ms,
+                         .deleted_sites = node_.profile().deleted_sites};
+  for (const auto& [node, heard] : heard_) {
+    if (station_.reachable(node) && Clock::now() - heard.at < kReportLifetime)
+      inputs.healths[node] = heard.health;
+  }
+  inputs.expired = losses_.expired(station_.roster(), retention(inputs.healths), Clock::now());
   for (const config::Member* site : node_.config().members()) {
     if (site->role != config::Role::site) continue;
     const auto kept = kept_since_ms_.find(site->id);
     inputs.sites[site->name] = kept == kept_since_ms_.end() ? std::nullopt : std::optional(kept->second);
   }
   for (const auto& [ledger, reach] : ledgers_) {
-    if (is_recent(reach, node_.config().ledger.retention)) inputs.ledgers.insert(ledger);
+    if (is_recent(reach, retention(inputs.healths))) inputs.ledgers.insert(ledger);
   }
   if (const auto kept = last_terms_.find(station_.roster().ledger()); kept != last_terms_.end())
     inputs.last_terms = kept->second;
   // The store that this one replaces may have had a ledger, of which no disk is left.
   if (station_.roster().histories().empty() && store_.epoch().replaces_another())
     inputs.ledgers.insert(store_.epoch().resumed_ms);  // Any id but zero will do.
-  for (const auto& [node, heard] : heard_) {
-    if (station_.reachable(node) && Clock::now() - heard.at < kReportLifetime)
-      inputs.healths[node] = heard.health;
-  }
   return inputs;
+}
+
+Duration ControllerEnd::retention(const Healths& healths) const {
+  return std::max<Duration>(node_.config().ledger.retention,
+                            longest_retention_s(station_.roster(), healths) * 1s);
 }
 
 // The store may have gone back unnoticed, to just the roster that the nodes which are up have.
@@ -297,7 +302,7 @@ http::Json ControllerEnd::describe() const {
 
   http::Json ledger{{"seats", seats.count()},
                     {"majority", seats.majority()},
-                    {"retention_s", to_seconds(node_.config().ledger.retention)},
+                    {"retention_s", to_seconds(retention(healths))},
                     {"roster_version", roster.version()},
                     {"ranges", kRangeCount},
                     {"moving_ranges", placement.moving_ranges},

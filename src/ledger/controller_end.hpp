@@ -25,6 +25,7 @@ class ControllerEnd {
   void load();
   [[nodiscard]] PlacementInputs inputs() const;
   [[nodiscard]] PlacementInputs inputs_for_order() const;
+  [[nodiscard]] Duration retention(const Healths& healths) const;
   void retire(const http::Request& request, bool retired, const http::Respond& respond);
   void force_change(const http::Request& request, const http::Respond& respond);
   void force_keys(const http::Request& request, const http::Respond& respond);

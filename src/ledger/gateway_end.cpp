@@ -24,6 +24,7 @@ GatewayEnd::GatewayEnd(node::Node& node, ReadStatus read_status, ReadRedirect re
                           [this](Health& health) {
                             check_secret();
                             marks_.report(health);
+                            health.set_retention_s(node_.config().ledger.retention / 1s);
                             health.set_doubts_key_uses(editions_.is_in_doubt());
                             for (KeyUse& use : editions_.in_use(Clock::now()))
                               *health.add_key_uses() = std::move(use);
@@ -106,11 +107,12 @@ void GatewayEnd::tick(Instant now) {
   count(mesh::kMainLane, claimant_->take_tally());
   availability_.tick(now);
   owners_.tick(now);
-  marks_.tick(node_.config().ledger.retention, now);
+  marks_.tick(claimant_->retention(), now);
   disk_shares_.note_disk(node_.self().id, station_.voter_status()->short_disk_bytes, now);
   disk_shares_.tick(node_.config().ledger.answer_retention, now);
   brief_owners();
   surveys_.tick(now);
+  sweeper_.tick(now);
   claimant_->flush_soon();
   if (logged_objection_ == editions_.objection()) return;
   logged_objection_ = editions_.objection();
@@ -277,6 +279,7 @@ http::Json GatewayEnd::status() {
     status["refused_hosts"] = refusal;
   if (editions_.lacks_evidence()) status["lacks_proof"] = true;
   status["lost_outcomes"] = lost_outcomes();
+  for (const auto& [name, keys] : sweeper_.awaited()) status["held_by_silent"][name] = keys;
   status["claims"] = verdicts_[static_cast<size_t>(Verdict::proceed)];
   status["claim_seconds"] = to_seconds(claim_time_);
   return status;

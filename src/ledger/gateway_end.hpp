@@ -8,7 +8,7 @@
 #include "ledger/disk_shares.hpp"
 #include "ledger/keys/key_owners.hpp"
 #include "ledger/keys/use_marks.hpp"
-#include "ledger/resolve/surveys.hpp"
+#include "ledger/resolve/claim_sweeper.hpp"
 
 namespace seawall::ledger {
 
@@ -31,6 +31,8 @@ class GatewayEnd {
   void note_found_key();
   void resign();
 
+  [[nodiscard]] NodeId id() const { return node_.self().id; }
+  ClaimSweeper& sweeper() { return sweeper_; }
   [[nodiscard]] Claimant& claimant() const { return *claimant_; }
   [[nodiscard]] const Keyring& keyring() const { return claimant_->keyring(); }
   [[nodiscard]] bool has_new_secret() const;
@@ -42,6 +44,7 @@ class GatewayEnd {
   /// The gateways out of reach that may own one of these. Nothing tells a dead one from one that is frozen or
   /// cut off, and will still send its request. One that mesh.toml lacks may be named "unknown".
   [[nodiscard]] std::set<std::string> silent_owners(const Attempts& attempts) const;
+  [[nodiscard]] bool has_known(const std::string& gateway) const { return owners_.has_known(gateway); }
   /// Why the key must not be freed for that reason, unless those gateways are known to have stopped. Or
   /// empty.
   [[nodiscard]] std::string who_may_send(const Attempts& attempts,
@@ -68,6 +71,7 @@ class GatewayEnd {
   KeyOwners owners_{node_, station_};
   MarkWatch marks_{*claimant_};
   Surveys surveys_{station_};
+  ClaimSweeper sweeper_{*this, station_, owners_, surveys_};
   Ticker ticker_;
 
   size_t shards_ = 0;

@@ -128,7 +128,7 @@ def test_repeat_lost_holds_under_a_former_name():
 
 
 def test_a_repeat_that_is_told_to_wait_or_meets_a_failure_leaves_the_key_lost():
-    mesh, statuses = Mesh(extra=REPEAT_LOST).up(), [409] * 10 + [502, 200]
+    mesh, statuses = Mesh(extra=REPEAT_LOST).up(), [409] * 6 + [502, 200]
     mesh.lose(["pay"])
     left = iter(statuses)
 
@@ -136,7 +136,7 @@ def test_a_repeat_that_is_told_to_wait_or_meets_a_failure_leaves_the_key_lost():
         request.read_body()
         request.answer(next(left) if request.key else 200)
     mesh.handle_with(answer)
-    assert [mesh.ask(key="pay").label for _ in range(13)] == [*map(str, statuses), "200 replay"]
+    assert [mesh.ask(key="pay").label for _ in range(9)] == [*map(str, statuses), "200 replay"]
 
 
 @pytest.mark.parametrize("line, refusal", [('key_headers = ["X-Key", "Idempotency-Key"]', "add new headers at the end"),

@@ -70,6 +70,59 @@ TEST_F(BookTest, AnOpenKeyExpiresThoughItIsWrittenAgain) {
   EXPECT_TRUE(book->open_keys().empty());
 }
 
+TEST_F(BookTest, ALostKeyKeepsItsNoteThroughAPauseThatOutlastsTheAnswers) {
+  book->set_answer_retention(5min);
+  apply(0, State::lost, "note");
+  pass(10s);
+  pass(6min);
+  for (int step = 0; step < 3; ++step) pass(5s);
+  restart();
+  EXPECT_EQ(book->blob(book->attempts(key_number(0)).at(0)), "note");
+}
+
+TEST_F(BookTest, TakesACopysNoteIfItsOwnHasGone) {
+  apply(0, State::lost, "note");
+  store.expire(0, store.blobs_end());
+  book->apply({.key = key_number(0), .number = 1, .state = State::lost}, "note", Via::log);
+  EXPECT_EQ(book->blob(book->attempts(key_number(0)).at(0)), "note");
+}
+
+TEST_F(BookTest, AClaimIsCopiedAtAnyAgeUnlessItsKeyHasAnOutcome) {
+  apply(1, State::done);
+  for (const std::uint64_t key : {0, 1})
+    book->apply({.key = key_number(key), .owner_run = 1, .number = 2, .time_s = 9000}, "", Via::log);
+  EXPECT_EQ(book->for_sending(book->attempts(key_number(0)).at(0))->time_s, 8999);
+  EXPECT_EQ(book->attempts(key_number(1)).size(), 1);
+}
+
+TEST_F(BookTest, AFailureStaysSupersededForAsLongAsTheRetryIsKept) {
+  Attempt first{.owner_run = 1, .origin = {3}, .state = State::released};
+  book->apply(supersede(first), "", Via::owner);
+  book->apply(first, "", Via::owner);
+  pass(50min);
+  book->apply({.owner_run = 2, .origin = {3}, .state = State::lost}, "note", Via::owner);
+  pass(50min);
+  first.state = State::answered;
+  first.set_failed(true);
+  book->apply(first, "502", Via::owner);
+  pass(5s);
+  restart();
+  EXPECT_EQ(book->open_keys().size(), 1);
+  EXPECT_EQ(leading_attempt(book->attempts({}))->owner_run, 2);
+}
+
+TEST_F(BookTest, KeepsKeysForTheRostersRetentionIfThatIsLonger) {
+  book->note_rosters_retention(7200);
+  apply(0, State::done);
+  for (int step = 0; step < 119; ++step) pass(1min);
+  restart();
+  book->set_retention(5min);
+  pass(10s);
+  EXPECT_EQ(book->attempts(key_number(0)).size(), 1);
+  pass(1min);
+  EXPECT_TRUE(book->attempts(key_number(0)).empty());
+}
+
 TEST_F(BookTest, LostKeysDoNotFillTheLogByThemselves) {
   for (std::uint64_t key = 0; key < 100; ++key) apply(key, State::lost);
   for (int step = 0; step < 360; ++step) pass(10s);

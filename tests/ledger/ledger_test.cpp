@@ -467,6 +467,17 @@ TEST(Ledger, AnApplicationThatKnowsItsKeysGetsTheRepeatOfALostRequest) {
   EXPECT_EQ(mesh.lost(0).size(), 0);
 }
 
+TEST(Ledger, ALostRequestIsRepeatedEightTimesAtMost) {
+  Mesh mesh(1, 1, "[gateway.service.api]\nrepeat_lost = true\n");
+  mesh.claim(0, mesh.payment("k")).claim->mark_sent();
+  for (int repeats = 0; repeats < 8; ++repeats) {
+    Decision repeat = mesh.claim(0, mesh.payment("k"));
+    repeat.claim.value().mark_sent();
+    repeat.claim->complete("in progress", 409);
+  }
+  EXPECT_EQ(mesh.claim(0, mesh.payment("k")).verdict, Verdict::outcome_lost);
+}
+
 TEST(Ledger, RetiringADeadOriginLetsARestartedVoterResume) {
   Mesh mesh(3, 1);
   carry_out(mesh, 0, "k", "receipt");

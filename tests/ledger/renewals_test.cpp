@@ -35,10 +35,14 @@ bool is_renewed(State state, std::uint64_t number, Via via, Duration pause = kRe
   book.apply(attempt, {}, Via::owner);
   book.set_time(start + pause);
   book.apply(attempt, {}, via);
+  const auto has_run_out = [&] {
+    const Attempts& kept = book.attempts(attempt.key);
+    return state == State::claimed ? book.is_overdue(kept.at(0)) : kept.empty();
+  };
   book.set_time(start + 5min + 3s);
-  const bool is_kept = !book.attempts(attempt.key).empty();
+  const bool is_kept = !has_run_out();
   book.set_time(start + pause + 5min + 3s);
-  EXPECT_TRUE(book.attempts(attempt.key).empty());
+  EXPECT_TRUE(has_run_out());
   return is_kept;
 }
 

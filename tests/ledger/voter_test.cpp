@@ -29,7 +29,8 @@ class LoneVoter {
   Vote::Kind claim(char key, Request request = Request::claim, OriginId origin = {}) {
     voter_->step({}, now);
     const Term term{{++terms_}, 1, {{kSelf, voter_->status().run}}};
-    Attempt attempt{.number = ++attempts_, .stamp = term.number, .origin = origin, .request = request};
+    Attempt attempt{
+        .owner_run = 1, .number = ++attempts_, .stamp = term.number, .origin = origin, .request = request};
     attempt.key.fill(key);
     last_claim_ = attempt;
     std::string batch = header_for(Kind::batch);
@@ -42,9 +43,16 @@ class LoneVoter {
     return take<Vote>(reply).value().kind;
   }
 
-  void release_last_claim() {
+  /// Claims the key, and if that wins, says that its outcome is lost.
+  Vote::Kind use(char key) {
+    const Vote::Kind vote = claim(key);
+    if (vote == Vote::Kind::yes) settle_last_claim(State::lost);
+    return vote;
+  }
+
+  void settle_last_claim(State state) {
     last_claim_.request = Request::update;
-    last_claim_.state = State::released;
+    last_claim_.state = state;
     std::string batch = header_for(Kind::batch);
     put(batch, BatchHead());
     put_item(batch, last_claim_);
@@ -67,6 +75,17 @@ class LoneVoter {
     back.set_left_in(2);
     back.set_away_s(span / 1s);
     voter_->step({{kSelf, wrap(Kind::roster, roster)}}, now);
+  }
+
+  /// How many keys it lists.
+  size_t survey(std::uint32_t limit) {
+    Survey survey;
+    survey.set_limit(limit);
+    const Letters replies = voter_->step({{kSelf, wrap(Kind::survey, survey)}}, now);
+    const SurveyReply reply = parse<SurveyReply>(unwrap(replies.at(0).bytes)->body).value();
+    size_t keys = 0;
+    for (std::string_view items = reply.attempts(); take_item(items);) ++keys;
+    return keys;
   }
 
   [[nodiscard]] Bookmark bookmark() const { return voter_->bookmark(); }
@@ -118,9 +137,9 @@ TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
   const TempDirectory folder;
   storage::LogStore disk(folder.path());
   LoneVoter voter(disk);
-  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  EXPECT_EQ(voter.use('a'), Vote::Kind::yes);
   voter.run_for(30min);
-  EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
+  EXPECT_EQ(voter.use('b'), Vote::Kind::yes);
 
   voter.now += 1000h;  // switched off
   voter.restart();
@@ -135,10 +154,10 @@ TEST(Voter, KeepsAKeyForItsRetentionInRunningTime) {
 TEST(Voter, ItsOpenClaimsHaveAgedWhileTheLedgerRanWithoutIt) {
   FakeStore disk;
   LoneVoter voter(disk);
-  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  EXPECT_EQ(voter.use('a'), Vote::Kind::yes);
   voter.restart();
   voter.hear_of_absence(50min);
-  EXPECT_EQ(voter.claim('b'), Vote::Kind::yes);
+  EXPECT_EQ(voter.use('b'), Vote::Kind::yes);
   voter.hear_of_absence(50min);  // every later roster says so too
   voter.run_for(9min);
   EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
@@ -147,11 +166,55 @@ TEST(Voter, ItsOpenClaimsHaveAgedWhileTheLedgerRanWithoutIt) {
   EXPECT_EQ(voter.claim('b'), Vote::Kind::no);
 }
 
-TEST(Voter, DisownsItsPastOnlyIfItsLogOnceReachedFurther) {
+TEST(Voter, KeepsASilentOwnersClaimUntilARetentionAfterItIsSettled) {
   const TempDirectory folder;
   storage::LogStore disk(folder.path());
   LoneVoter voter(disk);
   EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  voter.run_for(90min);
+  voter.now += 3h;  // paused
+  voter.run_for(1min);
+  voter.restart();
+  voter.run_for(90min);
+  EXPECT_GT(disk.begin(), 0);
+  voter.settle_last_claim(State::lost);
+  voter.run_for(59min);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
+  voter.run_for(2min);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  voter.run_for(2h);
+  EXPECT_EQ(voter.status().overdue_keys.at(1), 1);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::no);
+}
+
+TEST(Voter, DropsItsClaimsOnlyIfItWasAwayUntilTheirOutcomesCouldExpire) {
+  for (const Duration absence : {59min, 61min}) {
+    FakeStore disk;
+    LoneVoter voter(disk);
+    EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+    voter.restart();
+    voter.hear_of_absence(absence);
+    voter.run_for(10min);
+    EXPECT_EQ(voter.claim('a'), absence < 1h ? Vote::Kind::no : Vote::Kind::yes);
+  }
+}
+
+TEST(Voter, FillsAPageOfLostKeysWhileOthersExpire) {
+  FakeStore disk;
+  LoneVoter voter(disk);
+  for (char key = 1; key <= 10; ++key) voter.use(key);
+  voter.run_for(1min);
+  for (char key = 11; key <= 20; ++key) voter.use(key);
+  voter.run_for(59min);
+  voter.now += 10s;
+  EXPECT_EQ(voter.survey(8), 8);
+}
+
+TEST(Voter, DisownsItsPastOnlyIfItsLogOnceReachedFurther) {
+  const TempDirectory folder;
+  storage::LogStore disk(folder.path());
+  LoneVoter voter(disk);
+  EXPECT_EQ(voter.use('a'), Vote::Kind::yes);
   Reach reach = voter.reach();
   voter.run_for(2h);
   voter.restart();
@@ -281,10 +344,10 @@ TEST(Voter, WhenFullItStoresOnlyWhatBecameOfItsOwnClaims) {
   LoneVoter voter(disk);
   EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
   disk.full = true;
-  voter.release_last_claim();
+  voter.settle_last_claim(State::released);
   EXPECT_EQ(disk.end(), 2);
   EXPECT_EQ(voter.claim('b'), Vote::Kind::abstain);
-  voter.release_last_claim();
+  voter.settle_last_claim(State::released);
   EXPECT_EQ(disk.end(), 2);
 }
 

@@ -47,6 +47,11 @@ class Claim::Holder {
     if (twin) twin->mark_unsent();
   }
 
+  void mark_failed() {
+    ticket_.attempt.set_failed(true);
+    if (twin) twin->mark_failed();
+  }
+
   [[nodiscard]] bool is_repeat() const {
     return ticket_.attempt.request == Request::repeat || (twin && twin->is_repeat());
   }
@@ -54,10 +59,7 @@ class Claim::Holder {
   /// A 409 to the repeat of a lost request says that the first is still running. Like an inconclusive
   /// status, it does not tell what became of the first, so its key stays lost.
   [[nodiscard]] State state_after(int status, std::optional<std::string_view> answer) const {
-    if (is_repeat()) {
-      if (status == 409) return State::released;
-      if (is_inconclusive(status)) return State::lost;
-    }
+    if (is_repeat() && (status == 409 || is_inconclusive(status))) return State::lost;
     return answer && answer->size() <= kMaxAnswerBytes ? State::answered : State::done;
   }
 
@@ -98,7 +100,9 @@ void Claim::mark_unsent() {
 
 void Claim::complete(std::optional<std::string_view> answer, int status,
                      std::optional<std::uint64_t> source) {
-  holder_->settle(holder_->state_after(status, answer), answer.value_or(""), source);
+  const State state = holder_->state_after(status, answer);
+  if (state >= State::done && is_failure(status)) holder_->mark_failed();
+  holder_->settle(state, answer.value_or(""), source);
 }
 
 }  // namespace seawall::ledger

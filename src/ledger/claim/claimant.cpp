@@ -1,5 +1,6 @@
 #include "ledger/claim/claimant.hpp"
 
+#include "ledger/claim/origins.hpp"
 #include "ledger/keys/use_marks.hpp"
 
 namespace seawall::ledger {
@@ -45,7 +46,7 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
 }
 
 void Claimant::configure() {
-  owner_.set_retention(config_.ledger.retention);
+  owner_.set_retention(retention());
   editions_.configure(config_, config_.find_gateway(mesh_.self())->origin);
 }
 
@@ -70,6 +71,8 @@ bool Claimant::may_send(NodeId voter) {
 void Claimant::follow(const Roster& roster) {
   if (!courier_.follow(roster)) return;
   seats_ = Seats(roster);
+  rosters_retention_ = roster.retention_s() * 1s;
+  owner_.set_retention(retention());
   editions_.follow(roster.key_record());
   owner_.set_layout(Layout(roster));
   survey_slack();
@@ -186,7 +189,7 @@ void Claimant::note_rivals(Case& claim, const Attempts& attempts) const {
                               !Keyring::same_host(rival.binding(), claim.attempt.binding());
     rivals.are_unrelated &= Keyring::are_unrelated(rival.binding(), claim.attempt.binding());
     rivals.are_twins &= std::ranges::any_of(config_.origins, [&](const config::Origin& origin) {
-      return rival.origin == claim.edition->guest_at(origin_id(origin.name));
+      return rival.sent_from() == claim.edition->guest_at(origin_id(origin.name));
     });
   }
 }
@@ -198,6 +201,12 @@ void Claimant::weigh(Case claim, Finding finding) {
   if (claim.edition->conflicts) {
     if (finding.won) settle(*finding.won, State::released);
     return conclude(claim, Verdict::unavailable, {});
+  }
+  // Voters compare only the origins' names, and may have shown an attempt that it had not seen before.
+  if (finding.won && claim.attempt.request == Request::repeat &&
+      !are_all_from(config_, claim.edition->origin, finding.rivals)) {
+    settle(*finding.won, State::released);
+    return conclude(claim, Verdict::running, {});
   }
   if (finding.won && !claim.walk.may_run && claim.attempt.request == Request::claim) {
     settle(*finding.won, State::released);
@@ -260,7 +269,7 @@ bool Claimant::needs_majority(Verdict verdict, const Finding& finding) const {
   const Attempt* rival = leading_attempt(finding.rivals);
   if (finding.majority_heard || rival == nullptr) return false;
   if (owner_.is_overdue(rival)) return true;
-  if (rival->state != State::answered) return verdict == Verdict::mismatch;
+  if (rival->state != State::answered) return verdict == Verdict::mismatch || rival->is_supplied();
   const bool is_opened = verdict == Verdict::replay && read_status_;
   return rival->is_supplied() ||
          is_failure(is_opened ? read_status_(finding.answer) : stored_status(finding));
@@ -320,15 +329,21 @@ void Claimant::follow_redirect(Case claim, const Attempts& rivals) {
 void Claimant::repeat(Case claim, Finding finding) {
   if (running_at(finding.rivals)) return conclude(claim, Verdict::running, {});
   const bool is_same_request = std::ranges::all_of(finding.rivals, [&](const Attempt& rival) {
-    return !rival.is_open() || rival.binding() == claim.binding_beside(&rival);
+    return !rival.holds_key() || rival.binding() == claim.binding_beside(&rival);
   });
   const std::optional<OriginId> origin =
       finding.majority_heard && is_same_request ? origin_for_repeat(finding.rivals) : std::nullopt;
   if (!origin || claim.attempt.request == Request::repeat) return conclude(claim, Verdict::outcome_lost, {});
   if (origin != claim.attempt.origin) {
-    const bool is_of_this_service = !name_of(*origin).empty() && !name_of(claim.attempt.origin).empty();
-    return conclude(claim, is_of_this_service ? Verdict::run_elsewhere : Verdict::outcome_lost,
-                    std::move(finding));
+    const bool is_known = claim.attempt.origin == claim.edition->origin &&
+                          find_origin_for_repeat(config_, finding.rivals) != nullptr;
+    return conclude(claim, is_known ? Verdict::run_elsewhere : Verdict::outcome_lost, std::move(finding));
+  }
+  if (!are_all_from(config_, claim.edition->origin, finding.rivals))
+    return conclude(claim, Verdict::outcome_lost, {});
+  // Each voter gets these before the ask.
+  for (const Attempt& rival : finding.rivals) {
+    if (rival.is_open()) owner_.settle({supersede(rival)}, State::freed);
   }
   claim.attempt.request = Request::repeat;
   try_claim(std::move(claim));
@@ -347,7 +362,8 @@ void Claimant::conclude(const Case& claim, Verdict verdict, Finding finding) {
   Decision decision{.verdict = verdict, .rivals = claim.rivals, .follows_redirect = !claim.redirects.empty()};
   if (finding.won) decision.claim.emplace(weak_from_this(), std::move(*finding.won));
   if (verdict == Verdict::replay) decision.answer = std::move(finding.answer);
-  if (verdict == Verdict::run_elsewhere) decision.origin = name_of(leading_attempt(finding.rivals)->origin);
+  if (verdict == Verdict::run_elsewhere)
+    decision.origin = find_origin_for_repeat(config_, finding.rivals)->name;
   if (records.empty()) return claim.on_decision(std::move(decision));
   decide_once_stored(records, std::move(decision), claim.on_decision);
 }
@@ -415,6 +431,10 @@ void Claimant::settle(const Ticket& ticket, State state, std::string_view answer
   }
   if (state != State::released) mark_use(ticket);
   owner_.settle(ticket, state, sealed);
+  // Nothing that they may report could lead a success, except at a node of 0.5.0.
+  if (state == State::answered && !ticket.attempt.has_failed()) {
+    for (const Attempt& earlier : ticket.superseded) owner_.settle({earlier}, State::freed);
+  }
   // A copy that is freed makes room for the next follower's, and only a new one starts a new retention.
   for (Attempt record : ticket.records) {
     if (state != State::released) ++record.number;
@@ -449,13 +469,6 @@ std::optional<std::string> Claimant::running_at(const Attempts& attempts) const 
     return member != nullptr ? member->name : live_owners_.name_of(owner->node);
   }
   return std::nullopt;
-}
-
-std::string Claimant::name_of(OriginId origin) const {
-  for (const config::Origin& known : config_.origins) {
-    if (origin_id(known.name) == origin) return known.name;
-  }
-  return {};
 }
 
 Tally Claimant::take_tally() {

@@ -66,12 +66,13 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Renewals& renewals() { return renewals_; }
   KeyEditions& editions() { return editions_; }
   LiveOwners& live_owners() { return live_owners_; }
+  Inquiries& inquiries() { return inquiries_; }
+  [[nodiscard]] const config::MeshConfig& config() const { return config_; }
+  [[nodiscard]] Duration retention() const { return std::max(config_.ledger.retention, rosters_retention_); }
   [[nodiscard]] const Keyring& keyring() const { return keyring_; }
   [[nodiscard]] std::optional<int> stored_status(const Finding& finding) const;
   /// The name of a gateway that may still be sending the request of one of these.
   [[nodiscard]] std::optional<std::string> running_at(const Attempts& attempts) const;
-  /// Empty if the mesh has no such origin any more.
-  [[nodiscard]] std::string name_of(OriginId origin) const;
   /// What has happened since the last call.
   Tally take_tally();
 
@@ -127,6 +128,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Keyring keyring_;
   KeyEditions editions_{keyring_.fingerprint()};
   Seats seats_{Roster()};
+  Duration rosters_retention_{};
   Courier courier_;
   LiveOwners live_owners_;
   Unsent unsent_;

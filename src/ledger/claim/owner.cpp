@@ -29,30 +29,12 @@ bool has(const auto& voters, NodeId voter) {
   return std::ranges::find(voters, voter) != voters.end();
 }
 
-void learn(Finding& finding, Item rival, Duration retention) {
-  const auto follows = [&](const Attempt& later, const Attempt& old) {
-    return reuses_key(later, old, (old.time_s - later.time_s) * 1s, retention);
-  };
-  if (std::ranges::any_of(finding.rivals,
-                          [&](const Attempt& known) { return follows(known, rival.attempt); }))
-    return;
-  const auto expired = std::ranges::remove_if(finding.rivals, std::bind_front(follows, rival.attempt));
-  finding.rivals.erase(expired.begin(), expired.end());
-  if (offered_bytes(rival) > 0) rival.attempt.state = State::answered_elsewhere;
-  merge_attempt(finding.rivals, rival.attempt);
-  const Attempt* leading = leading_attempt(finding.rivals);
-  if (leading == nullptr || leading->state != State::answered)
-    finding.answer.clear();  // it has been set aside
-  if (rival.attempt.state == State::answered && leading != nullptr && leading->is_same(rival.attempt))
-    finding.answer = rival.blob;
-}
-
 /// Its answer may still be on its way to the voters that are to store it.
 bool is_just_answered(const Attempt& attempt) {
   return attempt.state == State::answered_elsewhere && attempt.time_s < kClaimWindow / 1s;
 }
 
-/// Any order would do, so long as all owners use the same.
+/// As in leading_attempt(). Any order would do, so long as all owners use the same.
 std::pair<std::uint64_t, std::uint64_t> rank_of(const Attempt& attempt) {
   return {attempt.owner_run, attempt.number};
 }
@@ -148,6 +130,7 @@ void Owner::read_back(const Attempt& attempt, OnFinding on_finding, Instant now,
 void Owner::start(Ticket ticket, std::string note, OnFinding on_finding, Instant now, Answers answers) {
   Poll& poll = pending_.add();
   poll.ticket = std::move(ticket);
+  poll.testimony = {};
   poll.finding = {};
   poll.sought.reset();
   poll.ticket.attempt.owner_run = run_;
@@ -313,9 +296,10 @@ void Owner::handle_reply(NodeId from, std::string_view reply, Instant now) {
       if (poll == nullptr) continue;
       has_sought |= poll->sought && rival->attempt.is_same(*poll->sought) &&
                     rival->attempt.state >= poll->sought->state;
-      learn(poll->finding, *rival, retention_);
+      poll->testimony.learn(*rival);
     }
     if (poll == nullptr) continue;
+    if (vote->rivals > 0) poll->finding.rivals = poll->testimony.rivals(retention_);
     auto* ballot =
         std::ranges::find(poll->ballots, from, [](const Ballot& one) { return one.voter.member.node; });
     if (ballot == poll->ballots.end()) continue;
@@ -355,7 +339,10 @@ bool Owner::should_wait(const Poll& poll, bool heard, Instant now) const {
   if (is_claimed && heard && !poll.only_looks() && !poll.is_beaten(layout_.history(poll.range())))
     return !tired && !is_outranked(poll.ticket.attempt, poll.finding.rivals);
   // A client hears of a refusal or an answer before the voters do, so a prompt retry can overtake the news.
-  if ((is_claimed || (rival != nullptr && is_just_answered(*rival))) && now - poll.began < kSlow) return true;
+  // So can the copy of a redirect.
+  const bool lags =
+      rival != nullptr && (is_just_answered(*rival) || open_original(*rival, poll.finding.rivals) != nullptr);
+  if ((is_claimed || lags) && now - poll.began < kSlow) return true;
   return !tired && (heard ? rival == nullptr && !poll.only_looks() : !failing_[poll.range()]);
 }
 
@@ -404,6 +391,9 @@ void Owner::finish(Poll& poll, bool won) {
   set_stranded(poll, false);
   if (won) {
     won_.insert(poll.ticket.attempt.number);
+    for (const Attempt& rival : poll.finding.rivals) {
+      if (is_superseded(rival, poll.finding.rivals)) poll.ticket.superseded.push_back(rival);
+    }
     poll.finding.won = std::move(poll.ticket);
     return on_finding(std::move(poll.finding));
   }
@@ -412,9 +402,7 @@ void Owner::finish(Poll& poll, bool won) {
   const Attempt* leading = leading_attempt(poll.finding.rivals);
   if (leading != nullptr && leading->state != State::claimed) poll.ticket.holders.clear();
   if (!poll.only_looks()) settle(poll.ticket, State::released);
-  // Of claims that split the vote, the highest is the one that goes on, so a repeat should hear of that one.
-  if (leading != nullptr && leading->state == State::claimed)
-    std::ranges::sort(poll.finding.rivals, std::greater(), rank_of);
+  poll.finding.answer = poll.testimony.take_answer(leading);
   // If every voter has spoken and none has the answer or still expects it, it has expired or is lost.
   const bool may_be_kept = std::ranges::any_of(poll.ballots, [](const Ballot& ballot) {
     return ballot.vote == Vote::Kind::abstain || ballot.offered_bytes > 0;

@@ -12,6 +12,7 @@
 
 #include "base/time.hpp"
 #include "ledger/claim/fetches.hpp"
+#include "ledger/claim/finding.hpp"
 #include "ledger/claim/numbered.hpp"
 #include "ledger/claim/outbox.hpp"
 #include "ledger/claim/releases.hpp"
@@ -31,15 +32,6 @@ constexpr Duration flush_period(size_t owners_in_mesh) {
 }
 /// Votes that are on their way are waited for this long.
 constexpr Duration kClaimWindow = 6s;
-
-/// How asking ended. If the attempt did not win it has been released.
-struct Finding {
-  std::optional<Ticket> won;
-  bool majority_heard = false;  ///< Those who voted know of every claim that has won.
-  bool is_stored = false;       ///< Only for read_back().
-  Attempts rivals;              ///< The other attempts, from all voters that answered.
-  std::string answer;           ///< Of the leading one.
-};
 
 class Owner {
  public:
@@ -126,6 +118,7 @@ class Owner {
     std::string note;
     Instant began;
     absl::InlinedVector<Ballot, 4> ballots;  ///< Of the term in the attempt's stamp.
+    Testimony testimony;
     Finding finding;
     OnFinding on_finding;
     Answers answers{};

@@ -24,6 +24,7 @@ struct Ticket {
   Voters holders;  ///< A voter for each ask, unless it has turned that down.
   /// To be stored again with its outcome: copies of the redirects that it followed, and its footprint.
   std::vector<Attempt> records;
+  std::vector<Attempt> superseded;  ///< The earlier attempts that it went ahead of.
   UseMark* use_mark = nullptr;
   std::vector<std::uint64_t> ended_uses;  ///< Those that may have stored the redirect that it followed.
 

@@ -19,6 +19,10 @@ Verdict judge(Finding& finding, const Key& key, std::string_view binding, const 
   if (!Keyring::same_content(rival->binding(), binding)) return Verdict::mismatch;
   if (rival->state < State::done)
     return is_running(*rival, is_alive) ? Verdict::running : Verdict::outcome_lost;
+  // A follower's copy of a redirect has no answer, and may come before its original's.
+  if (const Attempt* original = rival->state == State::done ? open_original(*rival, finding.rivals) : nullptr;
+      original != nullptr && is_running(*original, is_alive))
+    return Verdict::running;
   if (rival->binding() != binding)
     return Keyring::has_account(binding) ? Verdict::answer_withheld : Verdict::in_use;
   if (rival->state == State::answered_elsewhere) return Verdict::running;  // a later retry will get it

@@ -43,6 +43,9 @@ class KeyOwners {
   /// The gateway of an owner that is not known to have ended, or nothing. One that mesh.toml lacks may be
   /// kUnknownGateway.
   [[nodiscard]] std::optional<std::string> may_be_at(std::uint64_t owner) const;
+  [[nodiscard]] bool has_known(const std::string& gateway) const {
+    return std::ranges::any_of(runs_, [&](const auto& run) { return run.second.gateway == gateway; });
+  }
 
  private:
   [[nodiscard]] bool is_live(std::uint64_t number, const Run& run) const;

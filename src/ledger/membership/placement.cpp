@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "ledger/membership/retention.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -62,6 +64,7 @@ class Placer {
 
     next_.set_checked_for(std::max(current_.checked_for(), inputs_.replaced_ms));
     if (result_.stuck_ranges == 0) note_check();
+    if (result_.stuck_ranges == 0) next_.set_retention_s(longest_retention_s(current_, inputs_.healths));
     set_histories(next_, histories);
     name_former_voters();
     name_returns();

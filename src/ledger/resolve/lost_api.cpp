@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <spdlog/spdlog.h>
 
+#include "ledger/claim/origins.hpp"
 #include "ledger/resolve/first_steps.hpp"
 #include "ledger/resolve/key_search.hpp"
 #include "ledger/resolve/lost_id.hpp"
@@ -24,9 +25,10 @@ constexpr std::string_view kNoExports =
 LostId id_of(const Key& key, const Attempts& attempts, bool may_be_sent) {
   std::uint64_t digest = may_be_sent ? 1 : 0;
   for (const Attempt& attempt : attempts) {
+    // A claim counts as lost, since it becomes so by itself once its owner has ended.
     if (attempt.is_open())
       digest +=
-          Random(attempt.owner_run, fmt::format("{} {}", attempt.number, static_cast<int>(attempt.state)))();
+          Random(attempt.owner_run, fmt::format("{} {}", attempt.number, static_cast<int>(State::lost)))();
   }
   return {key, digest};
 }
@@ -78,8 +80,7 @@ Json describe(const config::MeshConfig& mesh, const GatewayEnd& gateway, const A
   const std::set<std::string> silent = gateway.silent_owners(attempts);
   Json lost{{"id", id_of(attempt.key, attempts, !silent.empty()).to_string()},
             {"request", request_of(attempt)}};
-  if (const std::string origin = gateway.claimant().name_of(attempt.origin); !origin.empty())
-    lost["origin"] = origin;
+  if (const config::Origin* origin = find_origin_of(mesh, attempt)) lost["origin"] = origin->name;
   if (!silent.empty()) lost["may_be_sent_by"] = silent;
   if (const auto note = gateway.keyring().open_note(attempt.key, sealed_note)) {
     lost.update({{"time", fmt::format("{:%FT%TZ}", fmt::gmtime(std::time_t{note->unix_s}))},
@@ -199,12 +200,29 @@ void resolve_all(GatewayEnd& gateway, const EncodeAnswer& encode_answer, const h
   });
 }
 
+void give_up(node::Node& node, GatewayEnd& gateway, const http::Request& request,
+             const http::Respond& respond) {
+  const std::string name = request.json().at("gateway");
+  if (!gateway.available()) return respond(Response::error(503, "the ledger has no majority for some keys"));
+  const auto gateways = node.config().gateways();
+  if (name != kUnknownGateway && std::ranges::count(gateways, name, &config::Gateway::name) == 0 &&
+      !gateway.has_known(name))
+    throw InputError("no gateway is called {}; one that has left mesh.toml may be \"{}\"", name,
+                     kUnknownGateway);
+  spdlog::warn("{} says that the silent runs of {} have stopped", request.user, name);
+  gateway.sweeper().give_up(name, [respond](std::optional<size_t> claims) {
+    respond(claims ? Response::json({{"claims", *claims}})
+                   : Response::error(503, "too few voters have stored the change; run the command again"));
+  });
+}
+
 }  // namespace
 
 void add_lost_api(node::Node& node, GatewayEnd& gateway, EncodeAnswer encode_answer) {
   node.api().add("GET", "/v1/ledger/lost", std::bind_front(list, std::ref(node), std::ref(gateway)));
   node.api().add("POST", "/v1/ledger/resolve-all",
                  std::bind_front(resolve_all, std::ref(gateway), std::move(encode_answer)));
+  node.api().add("POST", "/v1/ledger/stopped", std::bind_front(give_up, std::ref(node), std::ref(gateway)));
   const auto refuse = [](const http::Request&, const http::Respond& respond) {
     respond(Response::error(410, kNoExports));
   };

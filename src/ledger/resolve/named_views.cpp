@@ -1,5 +1,7 @@
 #include "ledger/resolve/named_views.hpp"
 
+#include "ledger/claim/origins.hpp"
+
 namespace seawall::ledger {
 namespace {
 
@@ -50,10 +52,9 @@ http::Response with_context(const http::Response& state, const NamedKey& named, 
   http::Json fields = http::Json::parse(state.body);
   if (const std::string caution = why_may_be_anothers(named, views); !caution.empty())
     fields["caution"] = caution;
-  const std::optional<OriginId> origin = origin_for_repeat(views.front().attempts());
-  if (fields["state"] == "lost" && place_of(named, views.front()).repeats_lost && origin) {
-    if (const std::string name = claimant.name_of(*origin); !name.empty()) fields["repeated_at"] = name;
-  }
+  const config::Origin* origin = find_origin_for_repeat(claimant.config(), views.front().attempts());
+  if (fields["state"] == "lost" && place_of(named, views.front()).repeats_lost && origin != nullptr)
+    fields["repeated_at"] = origin->name;
   return http::Response::json(fields);
 }
 

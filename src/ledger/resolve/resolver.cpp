@@ -20,15 +20,20 @@ std::deque<Attempt> steps_of(const KeyChange& change) {
   std::deque<Attempt> steps;
   const auto add = [&](const Attempt& attempt, State state) { steps.emplace_back(attempt).state = state; };
   const bool frees = wanted == State::released;
-  if (!frees) add(successor_of(change.attempts), wanted);
+  if (!frees) {
+    add(successor_of(change.attempts), wanted);
+    steps.back().set_failed(false);
+  }
   const auto is_meant = [&](const Attempt& other) {
-    if (other.is_open()) return true;
+    if (other.is_open() || (other.holds_key() && other.has_failed())) return true;
     return frees ? other.state == State::done && (leading.is_supplied() || other.is_supplied())
                  : other.holds_key() && other.state > State::done && other.is_supplied();
   };
-  // An answer that its owner reports later must undo a release, but not displace a successor.
+  // An answer that its owner reports later must undo a release, but not displace a successor or a retry.
   const auto end = [&](const Attempt& one) {
-    add(one, frees && one.is_open() ? State::released : State::freed);
+    if (!frees || !one.is_open()) return add(one, State::freed);
+    add(supersede(one), State::freed);
+    add(one, State::released);
   };
   for (const Attempt& attempt : change.attempts) {
     if (&attempt != &leading && is_meant(attempt)) end(attempt);

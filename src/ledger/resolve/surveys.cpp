@@ -18,17 +18,23 @@ void Surveys::receive(NodeId from, std::string_view body) {
   if (pending == pending_.end()) return;
   Result& result = pending->second.result;
   std::erase(result.unheard, from);
+  std::optional<Key> last;
   for (std::string_view items = reply->attempts(); const auto item = take_item(items);) {
-    std::string& note = result.notes[item->attempt.key];
+    last = item->attempt.key;
+    std::string& note = result.notes[*last];
     if (note.empty()) note = item->blob;
   }
-  Survey& survey = pending->second.survey;
+  Survey survey = pending->second.survey;
   while (result.notes.size() > survey.limit()) result.notes.erase(std::prev(result.notes.end()));
+  // A voter of 0.5.0 may give a short page although it has more.
+  const bool lacks_keys =
+      last && (result.notes.size() < survey.limit() || *last < result.notes.rbegin()->first);
+  if (lacks_keys) survey.set_after(std::string(as_text(*last)));
 
   for (const std::string& bytes : reply->redirects()) {
     if (const auto key = parse_key(bytes)) result.redirects.insert(*key);
   }
-  if (reply->more_from() == 0 || result.redirects.size() >= kMaxRedirects) return;
+  if (!lacks_keys && (reply->more_from() == 0 || result.redirects.size() >= kMaxRedirects)) return;
   result.unheard.push_back(from);
   survey.set_redirects_from(reply->more_from());
   station_.send({from, mesh::kVoterLane}, wrap(Kind::survey, survey));

@@ -14,6 +14,7 @@ constexpr int kMaxTermStarts = 256;
 constexpr Duration kHeadPeriod = 1s;
 constexpr Duration kIdleHeadPeriod = 5s;
 constexpr std::int32_t kRewriteAfterS = 10;
+constexpr std::int32_t kMaxAgeS = INT32_MAX / 4;
 constexpr size_t kMaxRewrites = 10'000;  // at a time, since claims wait meanwhile
 constexpr size_t kMaxRescuedNotes = 100'000;
 /// Opening reads up to so many records for each open key, and rewriting adds one to as many.
@@ -42,6 +43,7 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
   if (head_.format() != kFormat)
     throw DiskError("it is stored in format {}, and this release reads up to format {}", head_.format(),
                     kFormat);
+  set_retention(retention);
   if (store.has_lost_keys()) disown_past();
   running_ = std::chrono::milliseconds(head_.running_ms());
   running_since_ = now - running_;
@@ -62,7 +64,7 @@ Book::Book(storage::Store& store, std::uint64_t run, Duration retention, Instant
     head_.set_dropped_runs(head_.dropped_runs() + 1);
   }
   find_open_keys();
-  store.before_eviction = [this] { rescue_notes(); };
+  store.before_eviction = [this] { rescue_notes(store_.blobs_begin()); };
 }
 
 // A gap makes the head due, so it is stored with the first record that follows it.
@@ -78,19 +80,49 @@ void Book::set_time(Instant now, Duration unix_time) {
   loaded_key_.reset();  // some of its attempts may have expired
 }
 
+void Book::note_rosters_retention(std::uint32_t retention_s) {
+  head_changed_ |= head_.retention_s() != retention_s;
+  head_.set_retention_s(retention_s);
+  set_retention(retention_);
+  loaded_key_.reset();
+}
+
 Attempts& Book::load(const Key& key) {
   if (loaded_key_ == key) return loaded_;
   loaded_.erase(loaded_.begin(), loaded_.end());
   const storage::Group group = store_.find(key);
   is_readable_ = std::ranges::count(group, storage::kUnreadable, &storage::Record::blob) == 0;
   for (const storage::Record& record : is_readable_ ? group : storage::Group()) {
-    if (record.blob == storage::kFiller) continue;
-    const auto attempt = std::bit_cast<Attempt>(record);
-    if (!has_expired(age_since(attempt.time_s))) loaded_.push_back(attempt);
+    if (record.blob != storage::kFiller) loaded_.push_back(std::bit_cast<Attempt>(record));
   }
   if (loaded_.size() > 1) drop_earlier_uses();
+  if (!loaded_.empty()) drop_expired();
   loaded_key_ = key;
   return loaded_;
+}
+
+// A claim beside an outcome has lost the vote, or was repeated at an application that knows its keys.
+void Book::drop_expired() {
+  const Attempt* leading = leading_attempt(loaded_);
+  const bool keeps_claims = leading != nullptr && leading->is_open();
+  if (loaded_.size() > 1) renew_supersessions();
+  const auto dropped = std::ranges::remove_if(loaded_, [&](const Attempt& attempt) {
+    return has_expired(age_since(attempt.time_s)) && !(keeps_claims && attempt.state == State::claimed);
+  });
+  loaded_.erase(dropped.begin(), dropped.end());
+}
+
+// They order the attempts that hold the key, so they must last as long.
+void Book::renew_supersessions() {
+  const Attempt* leading = leading_attempt(loaded_);
+  for (Attempt& record : loaded_) {
+    if (!record.is_supersession()) continue;
+    for (const Attempt& attempt : loaded_) {
+      if (!attempt.holds_key()) continue;
+      const bool is_kept = attempt.state == State::claimed && leading->is_open();
+      record.time_s = std::max(record.time_s, is_kept ? now_s_ : attempt.time_s);
+    }
+  }
 }
 
 bool Book::reuses_key(const Attempt& later, const Attempt& outcome) const {
@@ -129,24 +161,30 @@ bool Book::can_read(const Key& key) {
 }
 
 void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
-  if (has_expired(attempt.time_s)) return;
+  if (has_expired(attempt.time_s) && attempt.state != State::claimed) return;
   Attempt stored = attempt;
-  stored.time_s = now_s_ - attempt.time_s;
+  stored.time_s = now_s_ - std::min(attempt.time_s, kMaxAgeS);
   Attempts& attempts = load(attempt.key);
   // Only an outcome may take the place of damaged records: anything less could free a key that has one.
   if (!is_readable_ && (attempt.is_open() || !attempt.holds_key())) return;
   auto* known = std::ranges::find_if(attempts, [&](const Attempt& one) { return one.is_same(attempt); });
   const bool had_answer = known != attempts.end() && known->state == State::answered;
-  const bool lacked_note = known != attempts.end() && known->is_open() && known->blob == storage::kNoBlob;
+  const bool lacked_note =
+      known != attempts.end() && known->is_open() && attempt.is_open() && !blob.empty() && !has_note(*known);
+  // It would be dropped again, and so be news each time that it came.
+  if (const Attempt* leading = has_expired(attempt.time_s) ? leading_attempt(attempts) : nullptr;
+      leading != nullptr && !leading->is_open())
+    return;
   const bool is_renewed = known != attempts.end() && renews(stored, *known, via);
   if (is_renewed) known->time_s = stored.time_s;
   Attempt* changed = merge_attempt(attempts, stored, via);
   if (is_renewed) changed = known;
-  if (changed == nullptr && lacked_note && attempt.is_open() && !blob.empty()) changed = known;
+  if (changed == nullptr && lacked_note) changed = known;
   if (changed == nullptr) return;
 
   if (changed->is_open()) {
-    if (changed->blob == storage::kNoBlob && !blob.empty()) changed->blob = store_.append_blob(blob);
+    if ((changed->blob == storage::kNoBlob || lacked_note) && !blob.empty())
+      changed->blob = store_.append_blob(blob);
   } else if (changed->state != State::answered) {
     changed->blob = storage::kNoBlob;
   } else if (!had_answer) {
@@ -154,8 +192,15 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   }
   newest_s_ = std::max(newest_s_, changed->time_s);
   note_stamp(changed->stamp, store_.end());
-  if (attempts.size() > 1) drop_earlier_uses();
+  if (attempts.size() > 1) {
+    drop_earlier_uses();
+    renew_supersessions();
+  }
   store_loaded();
+}
+
+bool Book::has_note(const Attempt& open) const {
+  return open.blob != storage::kNoBlob && (open.blob >= store_.blobs_begin() || rescued_.contains(open.blob));
 }
 
 void Book::restore_answer(const Attempt& attempt, std::string_view answer) {
@@ -208,7 +253,7 @@ void Book::find_open_keys() {
       note_stamp(attempt.stamp, at);  // the head that had it may be damaged
       if (attempt.is_open()) {
         candidates[attempt.key] = at;
-      } else if (attempt.holds_key()) {
+      } else if (attempt.holds_key() && !attempt.has_failed()) {
         candidates.erase(attempt.key);
       }
     }
@@ -217,14 +262,15 @@ void Book::find_open_keys() {
 }
 
 // Without its note, an operator cannot tell which payment a lost key is.
-void Book::rescue_notes() {
+void Book::rescue_notes(storage::BlobId end) {
+  if (end <= rescued_end_) return;
   for (const auto& [key, open] : open_) {
-    if (open.note == storage::kNoBlob || open.note >= store_.blobs_begin() || open.note < evicted_end_ ||
+    if (open.note == storage::kNoBlob || open.note >= end || open.note < rescued_end_ ||
         rescued_.size() >= kMaxRescuedNotes)
       continue;
     if (const auto note = store_.read_blob(open.note)) rescued_.emplace(open.note, *note);
   }
-  evicted_end_ = store_.blobs_begin();
+  rescued_end_ = end;
 }
 
 bool Book::rewrite_notes() {
@@ -241,7 +287,7 @@ bool Book::rewrite_notes() {
 // An application's outage leaves many keys open for a whole retention, so none is written more than it must
 // be.
 bool Book::needs_rewriting(const Open& open, TermNumber stamp) const {
-  if (rescued_.contains(open.note)) return true;
+  if (rescued_.contains(open.note) || open.position < expired_end_) return true;
   const bool is_note_old = open.note != storage::kNoBlob && open.note >= store_.blobs_begin() &&
                            open.note <= std::midpoint(store_.blobs_begin(), store_.blobs_end());
   return now_s_ - open.logged_s >= kRewriteAfterS &&
@@ -254,16 +300,19 @@ bool Book::needs_rewriting(const Open& open, TermNumber stamp) const {
 void Book::rewrite_open_keys(const ByRange<TermNumber>& stamps) {
   std::vector<std::pair<Position, Key>> due;
   for (const auto& [key, open] : open_) {
-    if (has_expired(age_since(open.time_s)) || needs_rewriting(open, stamps[range_of(key)]))
+    if ((open.owner_run == 0 && has_outlasted_retention(open)) ||
+        needs_rewriting(open, stamps[range_of(key)]))
       due.emplace_back(open.position, key);
   }
   std::ranges::sort(due);
   due.resize(std::min(due.size(), kMaxRewrites));
   for (const auto& [position, key] : due) {
     note_if_open(key, position);
-    if (!open_.contains(key) || !(store_.has_room() || rescued_.contains(open_[key].note)) ||
-        !rewrite_notes())
-      continue;
+    if (!open_.contains(key)) continue;
+    // One that holds up expiry may use the reserve, or a full disk would stay so.
+    const bool holds_up = position < expired_end_;
+    if (!store_.has_room() && !rescued_.contains(open_[key].note) && !holds_up) continue;
+    if (!rewrite_notes() && !holds_up) continue;
     for (Attempt& attempt : loaded_) {
       attempt.stamp = std::max(attempt.stamp, stamps[range_of(key)]);
       note_stamp(attempt.stamp, store_.end());
@@ -300,8 +349,12 @@ void Book::expire() {
     step.set_end(end);
   };
   const Duration blob_retention = std::min(answer_retention_, retention_);
-  store_.expire(expired_end(*head_.mutable_ages(), retention_),
-                expired_end(*head_.mutable_blob_ages(), blob_retention));
+  const storage::BlobId blobs_end = expired_end(*head_.mutable_blob_ages(), blob_retention);
+  rescue_notes(blobs_end);
+  expired_end_ = std::max(expired_end_, expired_end(*head_.mutable_ages(), retention_));
+  Position records_end = expired_end_;
+  for (const auto& [key, open] : open_) records_end = std::min(records_end, open.position);
+  store_.expire(records_end, blobs_end);
 
   // Keys age in steps that are at least as long, so one cut serves both.
   auto& blob_ages = *head_.mutable_blob_ages();
@@ -332,21 +385,26 @@ void Book::note_failed_import() {
   head_changed_ = true;
 }
 
-// Open attempts are at least so old whatever the wall clock says, or they would outlive their outcomes.
+// Open attempts are at least so old whatever the wall clock says, or they would outlive their outcomes. A
+// claim goes too once those may have expired: if it is still open, the others have it, and have stamped it
+// anew.
 void Book::note_absence(TermNumber term, Duration span) {
   gaps_.confirm(span / 1s, now_s_);
   head_changed_ = true;
   loaded_key_.reset();
   const auto latest_s = static_cast<std::int32_t>(now_s_ - std::min(span, 2 * retention_) / 1s);
+  const bool drops_claims = has_expired(span / 1s);
   std::vector<Key> keys;
   for (const auto& [key, open] : open_) {
-    if (open.stamp < term && open.time_s > latest_s) keys.push_back(key);
+    if (open.stamp < term && (open.time_s > latest_s || drops_claims)) keys.push_back(key);
   }
   std::ranges::sort(keys);
   for (const Key& key : keys) {
     if (load(key).empty() || !store_.has_room()) continue;
     for (Attempt& attempt : loaded_) {
-      if (attempt.is_open() && attempt.stamp < term) attempt.time_s = std::min(attempt.time_s, latest_s);
+      if (!attempt.is_open() || attempt.stamp >= term) continue;
+      attempt.time_s = std::min(attempt.time_s, latest_s);
+      if (drops_claims) attempt.state = State::lost;  // which has expired
     }
     store_loaded();
     loaded_key_.reset();  // some may have expired by this
@@ -527,7 +585,7 @@ bool Book::has_unreadable(TermNumber floor) const {
 // The age is rounded down, so that no number of copies makes a key expire early.
 std::optional<Attempt> Book::for_sending(Attempt stored) const {
   const std::int64_t age_s = age_since(stored.time_s);
-  if (has_expired(age_s)) return std::nullopt;
+  if (has_expired(age_s) && stored.state != State::claimed) return std::nullopt;
   stored.time_s = std::max<std::int64_t>(age_s - 1, 0);
   return stored;
 }

@@ -3,6 +3,9 @@
 // Age is counted in the time that this voter or the ledger has run (gaps.hpp), so neither a jump of the wall
 // clock nor a long outage makes it forget early. A copy brings its age with it.
 //
+// A claim does not expire, since its owner may be paused and still send the request. See
+// resolve/claim_sweeper.hpp.
+//
 // The store cannot list keys, so those with an open attempt are also kept in memory. One that stays open is
 // written again as the log grows, and opening finds them all near its end.
 #pragma once
@@ -61,7 +64,12 @@ class Book {
   void set_time(Instant now, Duration unix_time = {});
   /// It has a seat, and hears the other voters.
   void note_service() { head_.set_served_s(now_s_); }
-  void set_retention(Duration retention) { retention_ = retention; }
+  /// It keeps keys for the longer of this and the roster's.
+  void set_retention(Duration retention) {
+    retention_ = std::max<Duration>(retention, head_.retention_s() * 1s);
+  }
+  void note_rosters_retention(std::uint32_t retention_s);
+  [[nodiscard]] Duration retention() const { return retention_; }
   /// Answers may go sooner than their keys.
   void set_answer_retention(Duration retention) { answer_retention_ = retention; }
 
@@ -138,7 +146,11 @@ class Book {
   [[nodiscard]] bool reuses_key(const Attempt& later, const Attempt& outcome) const;
 
   [[nodiscard]] const OpenKeys& open_keys() const { return open_; }
-  /// False only if all have expired. That is known at most a retention after it was opened or took the last.
+  [[nodiscard]] bool has_outlasted_retention(const Open& open) const {
+    return has_expired(age_since(open.time_s));
+  }
+  /// False only if all have expired, but for claims. That is known at most a retention after it was opened or
+  /// took the last.
   [[nodiscard]] bool holds_keys() const {
     return store_.begin() < store_.end() && !has_expired(age_since(newest_s_));
   }
@@ -150,13 +162,17 @@ class Book {
   [[nodiscard]] std::int64_t age_since(std::int64_t time_s) const {
     return now_s_ - time_s - gaps_.doubt_since(time_s);
   }
+  void drop_expired();
   void drop_earlier_uses();
+  void renew_supersessions();
+  [[nodiscard]] bool has_note(const Attempt& open) const;
   void store_loaded();
   void note_if_open(const Key& key, Position position);
   [[nodiscard]] bool needs_rewriting(const Open& open, TermNumber stamp) const;
   void note_stamp(TermNumber stamp, Position position);
   void find_open_keys();
-  void rescue_notes();
+  /// Keeps those below `end` in memory, if they are about to go.
+  void rescue_notes(storage::BlobId end);
   /// False if there is no room for them.
   bool rewrite_notes();
   void expire();
@@ -176,6 +192,7 @@ class Book {
   std::int32_t now_s_ = 0;
   std::int32_t newest_s_ = 0;  ///< No attempt has changed since.
 
+  Position expired_end_ = 0;  ///< Open keys below it keep the store from expiring so far.
   Position committed_end_ = 0;
   Position durable_end_ = 0;  ///< Behind that while a commit is being written.
   Position end_at_head_ = 0;
@@ -186,9 +203,9 @@ class Book {
   bool is_readable_ = true;
   std::vector<storage::Record> records_;  ///< Kept so that its memory is used again.
   OpenKeys open_;
-  storage::BlobId evicted_end_ = 0;
+  storage::BlobId rescued_end_ = 0;
   absl::flat_hash_map<storage::BlobId, std::string>
-      rescued_;  ///< Evicted notes, until they are written again.
+      rescued_;  ///< Evicted or expired notes, until they are written again.
 };
 
 }  // namespace seawall::ledger

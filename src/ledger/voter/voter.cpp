@@ -13,6 +13,7 @@ constexpr NodeId kOwnMemory{0};
 constexpr int kPrefetchDistance = 8;
 constexpr size_t kUsualReplyBytes = 256;
 constexpr std::uint32_t kMaxSurveyKeys = 10'000;
+constexpr std::uint32_t kLongestRetentionS = 30 * 86'400;
 
 std::string begin_reply(const BatchHead& batch, std::uint64_t run) {
   std::string reply = header_for(Kind::reply);
@@ -77,13 +78,16 @@ Letters Voter::step(const std::vector<LetterView>& inputs, Instant now, bool mor
   take_reaches(inputs);
   try {
     if (!run_ && now >= next_open_) {
-      if (failing_since_ && now - *failing_since_ > settings_.retention) store_.note_all_expired();
+      if (failing_since_ &&
+          now - *failing_since_ > std::max<Duration>(settings_.retention, rosters_retention_s_ * 1s))
+        store_.note_all_expired();
       run_.emplace(Member{self_, runs_()}, store_, settings_, now);
       settings_.earlier = {};
       settings_.on_open(run_->book);
       if (auto specimen = run_->book.specimen())
         specimen_ = std::make_shared<Book::Specimen>(std::move(*specimen));
       run_->follower.set_layout(layout_);
+      if (roster_version_ > 0) run_->book.note_rosters_retention(rosters_retention_s_);
     }
     if (run_) check_reaches();
     if (run_) return work(inputs, now, more_follows);
@@ -131,7 +135,7 @@ Letters Voter::work(std::span<const LetterView> inputs, Instant now, bool more_f
   book.set_time(now, settings_.unix_time());
   book.set_retention(settings_.retention);
   book.set_answer_retention(settings_.answer_retention);
-  follower.set_answer_retention(std::min(settings_.answer_retention, settings_.retention));
+  follower.set_answer_retention(std::min(settings_.answer_retention, book.retention()));
   full_ = !store_.has_room();
   if (const RangeSet damaged = check.go_on(now); damaged.any()) {
     misses_answers |= damaged;
@@ -210,8 +214,10 @@ void Voter::take_roster(std::string_view body) {
   store_.set_only_copy(std::ranges::any_of(layout_.samples(), [&](Range range) {
     return layout_.open_term(range).quorum == 1 && layout_.lists(self_, range);
   }));
+  rosters_retention_s_ = std::min(roster->retention_s(), kLongestRetentionS);
   if (!run_) return;
   run_->follower.set_layout(layout_);
+  run_->book.note_rosters_retention(rosters_retention_s_);
   // Its clock stood while it was away, and its keys aged at the others.
   const auto own = std::ranges::find(roster->returns(), run_->self.run, &Roster::Return::run);
   if (own != roster->returns().end() && own->left_in() > aged_until_) {
@@ -370,13 +376,15 @@ SurveyReply Voter::answer_survey(const Survey& survey) {
       keys.push_back(key);
   }
   std::ranges::sort(keys);
-  keys.resize(std::min<size_t>({keys.size(), survey.limit(), kMaxSurveyKeys}));
 
   SurveyReply reply;
   reply.set_id(survey.id());
-  for (const Key& key : keys) {
-    if (const Attempt* leading = leading_attempt(book.attempts(key)))
-      put_item(*reply.mutable_attempts(), *book.for_sending(*leading), book.blob(*leading).value_or(""));
+  size_t room = std::min(survey.limit(), kMaxSurveyKeys);
+  for (auto key = keys.begin(); key != keys.end() && room > 0; ++key) {
+    const Attempt* leading = leading_attempt(book.attempts(*key));
+    if (leading == nullptr) continue;  // it has just expired
+    put_item(*reply.mutable_attempts(), *book.for_sending(*leading), book.blob(*leading).value_or(""));
+    --room;
   }
   return reply;
 }
@@ -400,7 +408,10 @@ Voter::Status Voter::status() const {
   status.complete = follower.complete();
   const RangeSet current = status.ranges & ~status.lacking_keys;
   for (const auto& [key, open] : run_->book.open_keys()) {
-    if (current[range_of(key)]) ++status.open_keys[open.owner_run];
+    if (!current[range_of(key)]) continue;
+    ++status.open_keys[open.owner_run];
+    if (open.owner_run != 0 && run_->book.has_outlasted_retention(open))
+      ++status.overdue_keys[open.owner_run];
   }
   return status;
 }

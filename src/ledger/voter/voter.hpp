@@ -49,6 +49,8 @@ class Voter {
     std::shared_ptr<const Book::Specimen> specimen;
     /// The keys of its ranges that have an open attempt, by the owner's run. Under 0 are those known as lost.
     absl::flat_hash_map<std::uint64_t, size_t> open_keys;
+    /// Those of them whose claims have not been renewed for a retention.
+    absl::flat_hash_map<std::uint64_t, size_t> overdue_keys;
   };
 
   /// `seed` is random, and new for each Voter.
@@ -110,6 +112,7 @@ class Voter {
   storage::Store& store_;
   Settings settings_;
   std::uint64_t roster_version_ = 0;
+  std::uint32_t rosters_retention_s_ = 0;
   Layout layout_;
   bool has_claimed_ = false;
   std::uint64_t aged_until_;           ///< It has heard of its absences that began by this version.

@@ -1,0 +1,11 @@
+# A lost request was repeated more than eight times
+
+**Found by** a model tester. With `repeat_lost` and an application that answered 409, it arrived 31 times.
+
+**Cause.** Such a repeat was released, and only attempts that hold the key count.
+
+**Fix.** It stays lost, as after any other status that says nothing of the first attempt.
+
+**Cost.** A client that retries eight times while the first attempt is still running uses up its repeats.
+
+**Test.** `Ledger.ALostRequestIsRepeatedEightTimesAtMost`.
