@@ -40,8 +40,7 @@ class Placer {
     const bool is_first = current_.histories().empty();
     const bool lacks_past = take_predecessors() || (is_first && have_most_imports_failed(seats));
     find_unsure_sites();
-    const bool may_be_old = has_store_restarted() && !unsure_sites_.empty();
-    if (!is_first && (is_replaced() || may_be_old)) {
+    if (!is_first && (is_replaced() || has_store_restarted())) {
       look_for_missed_terms(Seats(current_));
       look_for_missed_terms(Seats(with_nodes_of(inputs_.wish, current_)));
     }
@@ -183,15 +182,15 @@ class Placer {
     };
     std::set<NodeId> absent = seats.nodes();
     std::erase_if(absent, [&](NodeId node) { return !is_gateway(node) || voters_.contains(node); });
-    // Without a site's word any disk may be old, but a power cut with one site down must not stop payments.
-    const bool doubts_restarts = is_replaced() || !absent.empty();
+    if (!is_replaced() && absent.empty() && unsure_sites_.empty()) return;
     const Layout layout(current_);
     const auto cannot_tell = [&](NodeId node) {
       if (!is_gateway(node) || absent.contains(node)) return true;
       const Health& health = *voters_[node].health;
       if (health.ledger() != current_.ledger()) return true;
       const bool was_blank = std::ranges::max(health.complete()) == 0;
-      return !unsure_sites_.empty() && (doubts_restarts || was_blank) &&
+      // No site's word excuses an absent gateway: a profile that has gone back lacks the newer sites.
+      return (!absent.empty() || (!unsure_sites_.empty() && (is_replaced() || was_blank))) &&
              layout.ranges_of({node, health.run()}).none();
     };
     if (seats.place(0, cannot_tell).size() < seats.majority()) return;
@@ -339,6 +338,10 @@ class Placer {
     });
     if (!silent.empty())
       result_.obstacle += fmt::format("; and {} may know of later voters", fmt::join(silent, " and "));
+    if (!is_first && !names.empty()) {
+      result_.obstacle += fmt::format("; if they are gone, run `seawall ledger force-change --without {}`",
+                                      fmt::join(names, " "));
+    }
   }
 
   [[nodiscard]] std::string describe_unchecked() const {

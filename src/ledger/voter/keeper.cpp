@@ -42,7 +42,11 @@ Keeper::Keeper(node::Node& node)
       ticker_(node.loop(), kSavePeriod, [this](Instant) { save(); }) {
   const auto stored = parse<Reaches>(std::filesystem::exists(file_) ? read_file(file_) : "");
   if (!stored || stored->authority() != authority_) return;
-  for (const Reach& reach : stored->reaches()) reaches_[reach.voter()] = reach;
+  for (Reach reach : stored->reaches()) {
+    reach.set_is_from_disk(true);
+    for (Reach& other : *reach.mutable_other_logs()) other.set_is_from_disk(true);
+    reaches_[reach.voter()] = std::move(reach);
+  }
   if (!is_copy(file_, *stored)) {
     kept_since_ms_ = stored->kept_since_ms();
     return;

@@ -15,6 +15,10 @@ std::uint64_t run_of(const Reach& reach) {
   return reach.runs().empty() ? 0 : *reach.runs().rbegin();
 }
 
+bool remembers(const Reach& kept) {
+  return !kept.runs().empty() && !kept.is_restored();
+}
+
 }  // namespace
 
 Receipts::Receipts(NodeId self, std::uint64_t seed, Links links)
@@ -41,11 +45,13 @@ void Receipts::configure(Nodes nodes, Layout layout) {
   sites_ = nodes_.sites;
   std::erase_if(sites_, is_local);
   std::erase_if(named_, [this](const auto& named) { return !sites_.contains(named.first); });
+  const bool were_needed = are_needed_;
   are_needed_ = has_term(layout_, [&](const Term& term) {
     const auto own = std::ranges::find(term.members, self_, &Member::node);
     return own != term.members.end() && own->run != 0 &&
            std::cmp_greater_equal(std::ranges::count_if(term.members, is_local, &Member::node), term.quorum);
   });
+  if (are_needed_ && !were_needed) named_.clear();  // they were named without a receipt
 }
 
 void Receipts::send(Letters letters, Instant now) {
@@ -54,10 +60,16 @@ void Receipts::send(Letters letters, Instant now) {
     const Envelope envelope = *unwrap(letter.bytes);
     if (envelope.kind == Kind::reach) {
       const std::uint64_t earlier_run = run_of(reach_);
+      const bool had_keys = reach_.end() > 0;
       reach_ = *parse<Reach>(envelope.body);
       while (!held_.empty() && run_of(reach_) != earlier_run) give_up_first();
-      ++serial_;
       has_claims = are_needed_ && reach_.wants_receipt();
+      if (are_needed_ || !had_keys || run_of(reach_) != earlier_run) ++serial_;  // every keeper is told
+      if (!are_needed_) {
+        untold_ = nodes_.sites;
+        tell(nodes_.controllers, false);
+        tell_next_site();
+      }
       if (!has_claims) continue;
       want_receipt(now);
       tell(asked_first_, true);
@@ -84,6 +96,18 @@ void Receipts::tell(const std::set<NodeId>& keepers, bool wants_receipt) {
   for (const auto& [site, first] : named_) reach_.add_sites(site.value);
   const std::string message = wrap(Kind::reach, reach_);
   for (const NodeId keeper : keepers) links_.send(keeper, message);
+}
+
+// One that is out of reach is told when it is back.
+void Receipts::tell_next_site() {
+  const auto is_near = [this](NodeId site) {
+    return links_.round_trip(site).value_or(Duration::max()) < Duration::max();
+  };
+  auto next = std::find_if(untold_.upper_bound(last_told_), untold_.end(), is_near);
+  if (next == untold_.end()) next = std::ranges::find_if(untold_, is_near);
+  if (next == untold_.end()) return;
+  last_told_ = untold_.extract(next).value();
+  tell({last_told_}, false);
 }
 
 void Receipts::handle_receipt(NodeId keeper, std::string_view body) {
@@ -115,6 +139,7 @@ void Receipts::tick(const Voter::Status& voter, Instant now) {
   name_sites(now);
   const bool is_late = confirmed_ < std::exchange(wanted_at_tick_, wanted_);
   if (std::exchange(told_all_, serial_) != serial_ || is_late) tell(keepers_, is_late);
+  tell_next_site();
   while (!held_.empty() && now - held_.front().since > kClaimWindow) give_up_first();
 }
 
@@ -133,7 +158,7 @@ void Receipts::name_sites(Instant now) {
   for (const NodeId site : sites_) {
     if (are_needed_ && !can_controllers_confirm()) {
       named_[site] = 0;
-    } else if (are_needed_ && (links_.round_trip(site) || asked_first_.contains(site))) {
+    } else if (links_.round_trip(site) || (are_needed_ && asked_first_.contains(site))) {
       named_.try_emplace(site, serial_ + 1);
     } else {
       named_.erase(site);
@@ -141,6 +166,7 @@ void Receipts::name_sites(Instant now) {
   }
   if (named_ == earlier) return;
   ++serial_;
+  if (!are_needed_) return;
   want_receipt(now);
   tell(keepers_, true);
 }
@@ -162,24 +188,31 @@ bool Receipts::needs_check(std::uint64_t run) const {
 }
 
 bool Receipts::is_forgotten(const Voter::Status& voter) const {
-  const auto remembers = [this](const auto& kept) {
-    return !nodes_.local.contains(kept.first) && !kept.second.runs().empty() && !kept.second.is_restored();
+  const auto vouches = [this](const auto& kept) {
+    return !nodes_.local.contains(kept.first) && remembers(kept.second);
   };
-  return expects_reach_ && needs_check(voter.run) && std::ranges::none_of(voter.kept, remembers);
+  return expects_reach_ && needs_check(voter.run) && std::ranges::none_of(voter.kept, vouches);
 }
 
 std::set<NodeId> Receipts::awaited(const Voter::Status& voter) const {
-  if (!needs_check(voter.run)) return {};
-  std::set<NodeId> awaited = are_needed_ && !can_controllers_confirm() ? sites_ : std::set<NodeId>();
-  for (const auto& [keeper, reach] : voter.kept) {
-    for (const std::uint32_t site : reach.sites()) awaited.insert({site});
-  }
-  // Its roster may be old too, so any voter hears one controller.
-  const size_t needed = are_needed_ || !awaited.empty() ? nodes_.controllers.size() / 2 + 1 : 1;
+  // A disk that is opened again is checked against this process's own memory.
+  if (checked_run_ != 0 || !needs_check(voter.run)) return {};
   const auto is_heard = [&](NodeId keeper) { return voter.kept.contains(keeper); };
-  if (std::cmp_less(std::ranges::count_if(nodes_.controllers, is_heard), needed))
-    awaited.insert(nodes_.controllers.begin(), nodes_.controllers.end());
-  std::erase_if(awaited, [&](NodeId keeper) { return is_heard(keeper) || !keepers_.contains(keeper); });
+  const auto is_current = [&](NodeId keeper) {
+    return is_heard(keeper) && remembers(voter.kept.at(keeper)) && !voter.kept.at(keeper).is_from_disk();
+  };
+  std::set<NodeId> named;
+  for (const auto& [keeper, reach] : voter.kept) {
+    for (const std::uint32_t site : reach.sites()) named.insert({site});
+  }
+  std::set<NodeId> awaited = named;
+  if (are_needed_ && !can_controllers_confirm()) awaited.insert(sites_.begin(), sites_.end());
+  if (2 * std::ranges::count_if(nodes_.controllers, is_current) <= std::ssize(nodes_.controllers) ||
+      std::ranges::any_of(awaited, [&](NodeId site) { return is_heard(site) && !is_current(site); }))
+    awaited.insert(keepers_.begin(), keepers_.end());
+  std::erase_if(awaited, [&](NodeId keeper) {
+    return is_heard(keeper) && (!are_needed_ || !named.contains(keeper) || remembers(voter.kept.at(keeper)));
+  });
   return awaited;
 }
 

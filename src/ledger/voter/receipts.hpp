@@ -6,6 +6,12 @@
 // go on without the controllers, but only once a reach that names that site has had its receipt. So a
 // majority of the controllers, and the sites that they or those sites name, know the last reach between them.
 //
+// Other voters wait for no receipt. They tell the controllers and one site at a time, and name their sites
+// too, since those may hear what the controllers miss.
+//
+// A keeper that has restarted may be on an old copy itself. If one of those above has, every keeper is
+// awaited.
+//
 // It has no sockets or clock. Call tick() ten times a second.
 #pragma once
 
@@ -47,7 +53,8 @@ class Receipts {
   [[nodiscard]] bool is_overdue(Instant now) const {
     return confirmed_ < wanted_ && now - waiting_since_ > 1s;
   }
-  /// The keepers that may yet show the disk of the voter's present run to be old.
+  /// The keepers that may yet show the disk of the voter's present run to be old. A site that may have given
+  /// the last receipt stays among them if it is deleted, or has lost its record.
   [[nodiscard]] std::set<NodeId> awaited(const Voter::Status& voter) const;
   /// Whether every keeper that has been heard has lost what it knew of this disk, or has it only from a
   /// backup.
@@ -71,6 +78,7 @@ class Receipts {
   void name_sites(Instant now);
   void want_receipt(Instant now);
   void tell(const std::set<NodeId>& keepers, bool wants_receipt);
+  void tell_next_site();
   void give_up_first();
 
   NodeId self_;
@@ -85,6 +93,8 @@ class Receipts {
   std::set<NodeId> sites_;                ///< On other hosts.
   std::map<NodeId, Serial> named_;        ///< The sites that reaches name, each with the first that did.
   std::set<NodeId> asked_first_;          ///< Those controllers, and the nearest site that counts.
+  std::set<NodeId> untold_;               ///< The sites that lack a reach which needs no receipt.
+  NodeId last_told_;
 
   Reach reach_;
   std::uint64_t checked_run_ = 0;  ///< It awaits no keeper any more.

@@ -14,8 +14,9 @@ constexpr Duration kCommitPeriod = 2ms;
 constexpr size_t kHeavyBytes = 256 << 10;
 constexpr Duration kStatusPeriod = 200ms;
 constexpr Duration kStall = 3s;
-/// The least time between two words to the keepers, from a voter that needs no receipts.
-constexpr Duration kReachPeriod = 10s;
+/// The least time between two words to the keepers, from a voter that needs no receipts. A disk that loses
+/// less than this can pass for whole.
+constexpr Duration kReachPeriod = 50ms;
 
 VoterThread::VoterThread(NodeId self, const Path& directory, bool has_copies, config::LedgerSettings settings,
                          std::function<void(Letters)> send, BookmarkFile bookmark)
