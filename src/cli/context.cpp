@@ -6,6 +6,7 @@
 
 #include <thread>
 
+#include "base/replace_file.hpp"
 #include "http/client.hpp"
 #include "identity/profile.hpp"
 
@@ -138,7 +139,7 @@ http::Json Context::call_local(const std::string& method, const std::string& pat
 void Context::save(const std::string& file, std::string_view text) const {
   if (file == "-") return fmt::print("{}", text);
   struct stat old{};
-  write_file(file, text, ::stat(file.c_str(), &old) == 0 ? 0600 | (old.st_mode & 0066) : 0644);
+  replace_file(file, text, ::stat(file.c_str(), &old) == 0 ? 0600 | (old.st_mode & 0066) : 0644);
   print({{"file", file}}, [] {});
 }
 

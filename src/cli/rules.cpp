@@ -155,12 +155,13 @@ void check_held_by_list(Context& context, const WriteOptions& options) {
 
 void change(Context& context, const WriteOptions& options, bool remove) {
   const std::string body = changes_of(options, remove);
-  if (remove && options.file.empty() && options.id.empty()) check_held_by_list(context, options);
-  write(context, options,
-        {"POST",
-         "/v1/rules/changes",
-         {{"list", options.list}, {"strict", fmt::to_string(options.file.empty())}},
-         body});
+  http::Query query{{"list", options.list}, {"strict", fmt::to_string(options.file.empty())}};
+  if (remove && options.file.empty() && options.id.empty()) {
+    check_held_by_list(context, options);
+  } else if (remove) {
+    query["check_list"] = "true";  // only the leader can tell a retry
+  }
+  write(context, options, {"POST", "/v1/rules/changes", query, body});
 }
 
 std::string list_path(const WriteOptions& options) {
@@ -216,8 +217,19 @@ void restore(Context& context, WriteOptions options) {
   const std::string file = read_input(options.file);
   rules::read_backup(file);
   context.shun_abandoned_stores();
-  const http::Request request{"POST", "/v1/rules/restore", {}, rules::compress_backup(file)};
-  const Json result = Json::parse(context.call_raw(with_options(options, request)).body);
+  const std::string body = rules::compress_backup(file);
+  http::Request request = with_options(options, {"POST", "/v1/rules/restore"});
+  const bool is_in_parts = body.size() > http::kMaxBodyBytes;
+  const size_t part_bytes = is_in_parts ? http::kMaxBodyBytes / 2 : body.size();
+  Json result;
+  for (size_t offset = 0; offset < body.size(); offset += part_bytes) {
+    request.body = body.substr(offset, part_bytes);
+    if (is_in_parts) {
+      request.query["offset"] = fmt::to_string(offset);
+      request.query["more"] = fmt::to_string(offset + part_bytes < body.size());
+    }
+    result = Json::parse(context.call_raw(request).body);
+  }
   if (result.contains("warning"))
     fmt::print(stderr, "seawall: {}\n", result.at("warning").get<std::string>());
   resume(context, {{"after_restore", true}});

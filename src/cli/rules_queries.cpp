@@ -26,7 +26,11 @@ std::pair<CLI::App*, Options> add_query(CLI::App& parent, Context& context, cons
   auto options = std::make_shared<http::Query>();
   CLI::App* command = parent.add_subcommand(name, help)->callback([&context, options, path, print] {
     const Json result = context.call("GET", path, *options);
-    context.print(result, [&] { print(result); });
+    context.print(result, [&] {
+      print(result);
+      if (result.contains("warning"))
+        fmt::print(stderr, "seawall: {}\n", result.at("warning").get<std::string>());
+    });
   });
   return {command, options};
 }

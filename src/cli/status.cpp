@@ -133,7 +133,9 @@ void print_mesh(const Json& mesh) {
     const bool leads = controller.at("name") == mesh.at("leader");
     controllers.push_back(
         row_for(controller, leads ? "leading" : field<std::string>(controller, "/store/state", ""), {}));
-    if (leads) {
+    if (leads && !controller.contains(Json::json_pointer("/rules/rules"))) {
+      rules = "the leading controller has yet to load the rules";
+    } else if (leads) {
       rules = fmt::format("{} rules, version {} acknowledged", count(controller, "/rules/rules"),
                           count(controller, "/rules/acknowledged"));
     }

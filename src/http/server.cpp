@@ -149,6 +149,8 @@ awaitable<void> serve(Stream& stream, const Server::Shared& server, Admit admit)
     }
     if (request.method != "GET" && has_hung_up(beast::get_lowest_layer(stream).socket()))
       co_return co_await refuse(stream, Response::error(400, "the caller has hung up; nothing was changed"));
+    // The caller may have been removed while its body came.
+    if (auto refusal = admit(parser.get(), request)) co_return co_await refuse(stream, refusal);
     request.body = std::move(parser.get().body());
     keep_alive = parser.keep_alive();
     Response response = co_await call(server.handler, request);

@@ -1,14 +1,17 @@
 #include "rollout/controller_end.hpp"
 
 #include "base/error.hpp"
+#include "identity/profile.hpp"
 #include "rollout/api/routes.hpp"
 #include "rollout/thread.hpp"
 
 namespace seawall::rollout {
 namespace {
 
-Setup make_setup(const config::MeshConfig& mesh) {
+Setup make_setup(const node::Node& node) {
+  const config::MeshConfig& mesh = node.config();
   Setup setup{.own_addresses = mesh.prefixes, .settings = mesh.rules, .partners = mesh.gateway.partners};
+  setup.deleted_sites = node.profile().deleted_sites.size();
   const auto protect = [&](const IpAddress& address) {
     setup.own_addresses.emplace_back(address, address.bit_count());
   };
@@ -57,7 +60,7 @@ class ControllerEnd::Shell {
       : editing_(node.loop(), 1),
         compacting_(node.loop(), 1),
         logic_({node.mesh(), store, on_thread(editing_), on_thread(compacting_), unix_time_ms},
-               make_setup(node.config()), [this] { routes_.abandon_calls(); }),
+               make_setup(node), [this] { routes_.abandon_calls(); }),
         routes_(node, store, logic_),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) {
           logic_.tick(now);
@@ -74,18 +77,24 @@ class ControllerEnd::Shell {
     mesh.on_session(std::bind_front(&ControllerLogic::handle_session, &logic_));
     store.on_leadership(std::bind_front(&ControllerLogic::handle_leadership, &logic_));
     node.before_reload([this, &node] { check_capacity(node.config().rules.capacity); });
-    node.on_reload([this, &node] { logic_.configure(make_setup(node.config())); });
+    node.on_reload([this, &node] { logic_.configure(make_setup(node)); });
 
     api::add_write_routes(routes_);
     api::add_read_routes(routes_);
     node.add_need("the rules that its store lost: run `seawall rules restore` or `resume`",
                   [this] { return !logic_.leader() || !logic_.leader()->is_on_hold(); });
-    node.add_need(
-        "the word of more gateways or sites that its store has lost no rules; if they are gone, run `seawall "
-        "rules restore` or `resume`",
-        [this] {
-          return !logic_.leader() || logic_.leader()->is_checked() || logic_.leader()->is_on_hold();
-        });
+    node.add_need("its rules, which it has yet to load", [this] { return !logic_.is_loading(); });
+    node.add_needs([this] {
+      std::vector<std::string> needs;
+      if (logic_.leader() && !logic_.leader()->is_checked() && !logic_.leader()->is_on_hold()) {
+        needs.push_back(
+            fmt::format("the word of {} that its store has lost no rules; if they are gone, run `seawall "
+                        "rules restore` or "
+                        "`resume`",
+                        routes_.unheard()));
+      }
+      return needs;
+    });
     node.add_need("a rules.capacity and detailed_capacity that hold its rules, so sites are slow to start",
                   [this, &node] {
                     return !logic_.leader() || logic_.leader()->editor().fits(node.config().rules.capacity);

@@ -9,6 +9,8 @@ namespace seawall::rollout {
 namespace {
 
 constexpr Duration kSampleLifetime = 30s;
+/// For the gateways to find a controller that has started.
+constexpr Duration kTimeToConnect = 5s;
 constexpr Duration kAbusersPeriod = 200ms;
 constexpr size_t kMaxWaitingAbusers = 100'000;
 constexpr std::uint32_t kMostSyns = 1'000'000;
@@ -128,23 +130,7 @@ void ControllerLogic::lead(Recovered recovered) {
     return skip_ahead(surroundings_.store, *term_, state, seen, lifetime_.guard(on_skipped));
   }
   leader_ = std::make_unique<Leader>(surroundings_, *term_, std::move(recovered), setup_, now_);
-  leads_since_ = now_;
   publish_clients();
-}
-
-std::optional<rules::Standstill> ControllerLogic::present_standstill() const {
-  if ((leader_->is_checked() && !leader_->is_on_hold()) || claims_.standstill_s() == 0) return std::nullopt;
-  const std::time_t now = surroundings_.unix_time_ms() / 1000;
-  return rules::Standstill{now - claims_.standstill_s(), now};
-}
-
-std::vector<rules::Standstill> ControllerLogic::standstills() const {
-  stored::State state = leader_->state();
-  if (const auto present = present_standstill()) note_standstill(state, *present);
-  std::vector<rules::Standstill> all;
-  for (const stored::Standstill& each : state.standstills())
-    all.push_back({each.from_unix_s(), each.until_unix_s()});
-  return all;
 }
 
 void ControllerLogic::resume(bool accepts_loss, std::function<void()> done) {
@@ -152,7 +138,6 @@ void ControllerLogic::resume(bool accepts_loss, std::function<void()> done) {
   const store::Epoch epoch = surroundings_.store.epoch();
   const bool is_in_doubt = !leader_->is_checked() ||
                            (epoch.replaces_another() && leader_->state().skipped_to() < epoch.founded_ms);
-  if (const auto present = present_standstill()) leader_->note_standstill(*present);
   if (accepts_loss) leader_->accept_loss();
   if (leader_->is_on_hold() || !is_in_doubt) return leader_->resume(std::move(done));
   skip_past_ = leader_->head();
@@ -186,6 +171,7 @@ void ControllerLogic::handle_ask(const mesh::Peer& from, ByteView payload, Insta
   const auto ask = decode<wire::Ask>(payload);
   if (!ask || !term_) return;
   claims_.hear(from.id, *ask);
+  if (from.role == Role::site) hears_gateway_[from.id] = ask->hears_gateway();
   witness_.handle_ask(from.id, *ask);
   if (leader() && !claims_.has_strayed(from.id, leader_->state())) leader_->handle_ask(from.id, *ask, now);
 }
@@ -195,7 +181,7 @@ void ControllerLogic::handle_session(const mesh::Peer& peer) {
 }
 
 void ControllerLogic::tick(Instant now) {
-  now_ = now;
+  if (std::exchange(now_, now) == Instant{}) started_ = now;
   if (!term_) return;
   witness_.tick(*term_, claims_, now);
   if (leader()) judge_claims(now);
@@ -210,6 +196,8 @@ void ControllerLogic::tick(Instant now) {
 void ControllerLogic::handle_clients(const mesh::Peer& from, ByteView payload, Instant now) {
   const auto message = decode<wire::Clients>(payload);
   if (!message || from.role != Role::gateway) return;
+  // While no gateway is heard, old samples are better than none.
+  std::erase_if(samples_, [&](const auto& entry) { return entry.second.taken + kSampleLifetime < now; });
   Sample& sample = samples_[from.id] = {now};
   for (const std::string& bytes : message->addresses()) {
     const double connections = static_cast<double>(message->connections()) / message->addresses_size();
@@ -218,9 +206,22 @@ void ControllerLogic::handle_clients(const mesh::Peer& from, ByteView payload, I
   publish_clients();
 }
 
+bool ControllerLogic::knows_clients() const {
+  const bool may_serve = leader_->acknowledged() != Version{} || leader_->is_on_hold();
+  const auto is_awaited = [&](NodeId gateway) {
+    const mesh::Peer* peer = surroundings_.mesh.find_peer(gateway);
+    return !samples_.contains(gateway) &&
+           ((peer != nullptr && peer->reachable) || now_ < started_ + kTimeToConnect);
+  };
+  if (!may_serve) return true;
+  if (std::ranges::any_of(setup_.gateways, is_awaited)) return false;
+  // The gateways that are heard stand for the others. If the sites hear none either, nobody is connected.
+  return !samples_.empty() || (!hears_gateway_.empty() &&
+                               std::ranges::none_of(hears_gateway_, [](auto site) { return site.second; }));
+}
+
 void ControllerLogic::publish_clients() {
   if (!leader_) return;
-  std::erase_if(samples_, [&](const auto& entry) { return entry.second.taken + kSampleLifetime < now_; });
   std::vector<rules::LiveClient> clients;
   for (const auto& [id, sample] : samples_)
     clients.insert(clients.end(), sample.clients.begin(), sample.clients.end());

@@ -32,13 +32,11 @@ class ControllerLogic {
   [[nodiscard]] Leader* leader() const { return is_replaced_ ? nullptr : leader_.get(); }
   /// Why there is none.
   [[nodiscard]] const std::string& obstacle() const { return obstacle_; }
-  /// Whether a node may be about to tell of a standstill.
-  [[nodiscard]] bool awaits_a_node() const {
-    return (leader_->is_on_hold() || !leader_->is_checked()) && now_ < leads_since_ + 5s &&
-           !claims_.know_of_any_standstill();
-  }
-  /// When the loss of a store has kept the sites' rules from expiring. It needs a leader.
-  [[nodiscard]] std::vector<rules::Standstill> standstills() const;
+  /// Whether it leads, and has yet to load the rules.
+  [[nodiscard]] bool is_loading() const { return term_ && leader() == nullptr; }
+  [[nodiscard]] std::vector<NodeId> unheard() const { return claims_.unheard(); }
+  /// Whether its samples show who is connected, so that a change can be tried on them. It needs a leader.
+  [[nodiscard]] bool knows_clients() const;
 
  private:
   struct Sample {
@@ -46,7 +44,6 @@ class ControllerLogic {
     std::vector<rules::LiveClient> clients;
   };
 
-  [[nodiscard]] std::optional<rules::Standstill> present_standstill() const;
   void load();
   void take_up(store::Term term, std::vector<store::Entry> entries);
   void lead(Recovered recovered);
@@ -61,10 +58,10 @@ class ControllerLogic {
   std::function<void()> on_leader_gone_;
   QuorumWitness witness_;
   Instant now_;
+  Instant started_;
   std::optional<store::Term> term_;
   std::string obstacle_;
   Instant next_load_;
-  Instant leads_since_;
   std::unique_ptr<Leader> leader_;
   bool is_replaced_ = false;  // as soon as its writes have landed
 
@@ -74,6 +71,7 @@ class ControllerLogic {
   bool is_accepted_ = false;  // by the operator, as of that skip
 
   std::map<NodeId, Sample> samples_;
+  std::map<NodeId, bool> hears_gateway_;           // by site
   std::map<rules::Match, rules::Record> abusers_;  // waiting to be written
   Instant next_abusers_;
   Instant next_unblocking_;

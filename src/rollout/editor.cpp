@@ -34,7 +34,7 @@ Editor::Editor(std::shared_ptr<rules::Book> book, History history, Version last,
       rule_count_(book_->table().size()),
       detailed_count_(book_->table().detailed_size()),
       next_expiry_(book_->table().next_expiry()),
-      partners_(book_->partners()) {}
+      partners_(book_->partners(), last) {}
 
 void Editor::submit(Submission submission, Done done) {
   if (queue_.size() >= kMaxWaiting || queued_bytes_ + submission.bytes > kMaxWaitingBytes) {
@@ -110,7 +110,8 @@ void Editor::run(Job& job, rules::Book& book, const rules::Circumstances& circum
   job.rule_count = book.table().size();
   job.detailed_count = book.table().detailed_size();
   job.next_expiry = book.table().next_expiry();
-  if (job.edited.touches_protection) job.partners.emplace(book.partners());
+  if (job.edited.touches_protection && !job.edited.refusal && !job.dry_run)
+    job.partners.emplace(book.partners(), circumstances.version);
 }
 
 void Editor::finish(Job& job, Submission submission, const Done& done) {
@@ -120,7 +121,8 @@ void Editor::finish(Job& job, Submission submission, const Done& done) {
   if (job.partners) partners_ = std::move(*job.partners);
   if (job.bad_input) return done({Verdict::Kind::bad_input, *job.bad_input});
   rules::Edited& edited = job.edited;
-  if (edited.refusal && !job.dry_run) return done({Verdict::Kind::refused, *edited.refusal});
+  if (edited.refusal && !job.dry_run)
+    return done({edited.is_early ? Verdict::Kind::early : Verdict::Kind::refused, *edited.refusal});
 
   stored::Receipt& receipt = submission.receipt;
   const rules::Tally& tally = edited.applied.tally;

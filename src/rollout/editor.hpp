@@ -26,6 +26,7 @@ struct Verdict {
     tried,     ///< A dry run, or nothing to do.
     bad_input,
     refused,
+    early,  ///< It cannot be judged yet.
     busy,
   };
   Kind kind = Kind::accepted;

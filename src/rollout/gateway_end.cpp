@@ -28,8 +28,8 @@ class GatewayEnd::Shell {
         thread_(node.loop(), 1),
         logic_(mesh_, on_thread(thread_)),
         ticker_(node.loop(), kTickPeriod, [this](Instant now) { tick(now); }),
-        sampler_(node.loop(), kSamplePeriod,
-                 [this, sample = std::move(sample_clients)](Instant) { send(sample()); }) {
+        sample_clients_(std::move(sample_clients)),
+        sampler_(node.loop(), kSamplePeriod, [this](Instant) { send(sample_clients_()); }) {
     mesh_.on_receive(mesh::Topic::lease, [this](const mesh::Peer& from, ByteView payload) {
       logic_.handle_datagram(from, payload, Clock::now());
     });
@@ -44,7 +44,10 @@ class GatewayEnd::Shell {
     load_partners();
     load_request_rules();
     logic_.remember(version_.newest(), version_.is_proven());
-    mesh_.on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
+    mesh_.on_session([this](const mesh::Peer& peer) {
+      logic_.handle_session(peer, Clock::now());
+      if (peer.role == Role::controller) send(sample_clients_());
+    });
 
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
     node.add_need("the newest request rules from a controller", [this] { return !logic_.is_behind(); });
@@ -153,6 +156,7 @@ class GatewayEnd::Shell {
   GatewayLogic logic_;
   wire::Abusers abusers_;
   Ticker ticker_;
+  std::function<ClientSample()> sample_clients_;
   Ticker sampler_;
 };
 

@@ -4,6 +4,8 @@ namespace seawall::rollout {
 namespace {
 
 constexpr Duration kAskPeriod = 100ms;
+/// Without an answer for this long, it takes the partners from sites.
+constexpr Duration kMissedQuestions = 1s;
 constexpr Duration kLongestElection = 10s;
 
 }  // namespace
@@ -26,13 +28,19 @@ void GatewayLogic::note_on_disk(Version version, Instant now) {
   if (mesh_.find_peer(leader_) != nullptr) ask(leader_, now);
 }
 
+bool GatewayLogic::is_current(Instant now) const {
+  return vouches_ && now < vouched_for_ + kLease && in_force_ >= released_;
+}
+
 // Sites are less trusted, so the controllers' word outranks theirs, and it takes most of those that are
-// heard.
-bool GatewayLogic::lacks_request_rules(Instant now) const {
-  if (vouches_ && now < vouched_for_ + kLease && in_force_ >= released_) return false;
+// heard. While none has a lease, their last word stands.
+void GatewayLogic::compare_with_sites(Instant now) {
   const size_t heard =
       std::ranges::count_if(reports_, [now](const auto& entry) { return now < entry.second.heard + kLease; });
-  return 2 * sites_ahead(now).size() > heard;
+  if (heard == 0 && !is_current(now)) return;
+  const auto ahead = sites_ahead(now);
+  is_behind_ = !is_current(now) && 2 * ahead.size() > heard;
+  interim_rules_ = is_behind_ ? missed_.tighten(request_rules_, ahead) : std::nullopt;
 }
 
 std::map<NodeId, Version> GatewayLogic::sites_ahead(Instant now) const {
@@ -54,6 +62,7 @@ void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask, Instant now) {
   answer.set_released(released_.value);
   answer.set_released_term(released_term_.value);
   answer.set_newest(archive_.newest().value);
+  if (is_cut_off_) answer.set_partners_digest(partners_.digest());
   send_lease_datagram(mesh_, site, answer);
   feed_.handle_ask(site, ask);
 }
@@ -87,7 +96,12 @@ void GatewayLogic::handle_page(const mesh::Peer& from, ByteView payload, Instant
 }
 
 bool GatewayLogic::handle_partners(const mesh::Peer& from, ByteView payload) {
-  auto partners = from.id == leader_ ? Partners::from_message(payload) : std::nullopt;
+  const bool is_relayed = from.role == Role::site && is_cut_off_;
+  auto partners = from.id == leader_ || is_relayed ? Partners::from_message(payload) : std::nullopt;
+  if (partners && is_relayed) {
+    if (partners->version() <= std::max(archive_.newest(), partners_.version())) return false;
+    partners = partners_.shared_with(*partners);
+  }
   if (!partners || partners->digest() == partners_.digest()) return false;
   partners_ = std::move(*partners);
   return true;
@@ -106,8 +120,8 @@ void GatewayLogic::tick(Instant now) {
     if (std::exchange(has_news_, false)) restore(logged_.records());
     in_force_ = archive_.newest();
   }
-  is_behind_ = lacks_request_rules(now);
-  interim_rules_ = is_behind_ ? missed_.tighten(request_rules_, sites_ahead(now)) : std::nullopt;
+  is_cut_off_ = now >= vouched_for_ + kMissedQuestions;
+  compare_with_sites(now);
   if (now < next_ask_) return;
   next_ask_ = now + kAskPeriod;
   for (const mesh::Peer& controller : mesh_.peers(Role::controller)) ask(controller.id, now);

@@ -19,7 +19,7 @@ class GatewayLogic {
   /// A site's Ask, or a controller's Answer.
   void handle_datagram(const mesh::Peer& from, ByteView payload, Instant now);
   void handle_page(const mesh::Peer& from, ByteView payload, Instant now);
-  /// Returns whether partners() changed.
+  /// Returns whether partners() changed. Sites are less trusted, so their word only takes partners away.
   bool handle_partners(const mesh::Peer& from, ByteView payload);
   /// Those that an earlier run knew.
   void restore(Partners partners) { partners_ = std::move(partners); }
@@ -63,7 +63,8 @@ class GatewayLogic {
     std::uint64_t digest = 0;
   };
 
-  [[nodiscard]] bool lacks_request_rules(Instant now) const;
+  [[nodiscard]] bool is_current(Instant now) const;
+  void compare_with_sites(Instant now);
   [[nodiscard]] std::map<NodeId, Version> sites_ahead(Instant now) const;
   void handle_ask(NodeId site, const wire::Ask& ask, Instant now);
   void handle_answer(NodeId controller, const wire::Answer& answer, Instant now);
@@ -82,6 +83,7 @@ class GatewayLogic {
   Version in_force_;                          // zero while they are an earlier run's
   std::map<NodeId, Report> reports_;
   Instant vouched_for_;  // when the last question that the controllers answered was asked
+  bool is_cut_off_ = false;
   bool is_behind_ = false;
   MissedRules missed_;
   std::optional<MissedRules::Records> interim_rules_;

@@ -67,6 +67,7 @@ void Leader::configure(Setup setup) {
   setup_ = std::move(setup);
   std::ranges::sort(setup_.gateways);
   progress_.set_members(setup_.sites, setup_.gateways, now_);
+  writer_.note_sites(setup_.sites, setup_.deleted_sites);
   capacity_ = progress_.capacity(capacity_, setup_.settings.capacity);
   next_protection_ = now_;
   do_chores();
@@ -160,15 +161,15 @@ void Leader::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
   if (withholds()) return;
   feed_.handle_ask(from, ask);
   if (ask.partners_digest() != editor_.partners().digest() &&
-      std::ranges::binary_search(setup_.gateways, from))
+      (ask.relays_partners() || std::ranges::binary_search(setup_.gateways, from)))
     send_partners(from, now);
 }
 
-void Leader::send_partners(NodeId gateway, Instant now) {
+void Leader::send_partners(NodeId node, Instant now) {
   mesh::Mesh& mesh = surroundings_.mesh;
-  if (now < next_partners_[gateway] || mesh.backlog_bytes(gateway, mesh::Topic::abuse) != 0) return;
-  next_partners_[gateway] = now + kRestAfterPartners;
-  mesh.send_message(gateway, mesh::Topic::abuse, as_bytes(editor_.partners().message()));
+  if (now < next_partners_[node] || mesh.backlog_bytes(node, mesh::Topic::abuse) != 0) return;
+  next_partners_[node] = now + kRestAfterPartners;
+  mesh.send_message(node, mesh::Topic::abuse, as_bytes(editor_.partners().message()));
 }
 
 void Leader::tick(Instant now) {
@@ -193,8 +194,10 @@ void Leader::advance() {
     unstaged_records_ -= unstaged_.front().records;
   }
   const stored::State& state = writer_.stored();
-  const Electorate electorate{
-      to_roster(state.roster()), {state.roster_since()}, to_roster(state.previous_roster())};
+  const Electorate electorate{to_roster(state.roster()),
+                              {state.roster_since()},
+                              to_roster(state.previous_roster()),
+                              to_roster(state.sites())};
   acknowledged_ = progress_.acknowledgeable(electorate, released(), acknowledged_, now_);
   const ClockReading reading{clock(), surroundings_.unix_time_ms() - (now_ - clock_origin_) % 1s / 1ms,
                              editor_.next_expiry() != 0};

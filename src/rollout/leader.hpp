@@ -18,7 +18,8 @@ struct Setup {
   std::vector<Prefix> own_addresses;  ///< No rule may block them.
   std::vector<std::uint16_t> service_ports;
   config::RulesSettings settings;
-  std::vector<Prefix> partners;  ///< From mesh.toml. No automatic ban stays on them.
+  std::vector<Prefix> partners;     ///< From mesh.toml. No automatic ban stays on them.
+  std::uint32_t deleted_sites = 0;  ///< How many the profile names. It only grows.
 };
 
 /// What a controller's shell provides.
@@ -51,7 +52,6 @@ class Leader {
   void resume(std::function<void()> on_stored = [] {});
   /// Gives up what else the store has lost.
   void accept_loss() { writer_.accept_loss(); }
-  void note_standstill(rules::Standstill standstill) { writer_.note_standstill(standstill); }
   /// Call once enough nodes have been heard, and have nothing that the log lacks.
   void note_checked() { writer_.note_checked(); }
   /// Likewise once their word is enough for a backup.
@@ -95,7 +95,7 @@ class Leader {
   void on_stored();
   void when_stored(Version version, std::function<void()> done);
   void advance();
-  void send_partners(NodeId gateway, Instant now);
+  void send_partners(NodeId node, Instant now);
   void answer_waiters();
   void do_chores();
 

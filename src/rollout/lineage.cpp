@@ -5,10 +5,9 @@ namespace {
 
 /// Every write of the state carries them. A node that is further behind is judged by its number alone.
 constexpr int kSpellsKept = 32;
-constexpr int kStandstillsKept = 8;
 
-bool was_just_founded(const store::Epoch& epoch) {
-  return epoch.founded_ms != 0 && epoch.founded_ms == epoch.resumed_ms;
+bool is_new_mesh(const store::Epoch& epoch) {
+  return epoch.founded_ms != 0 && epoch.founded_ms == epoch.resumed_ms && !epoch.replaces_another();
 }
 
 }  // namespace
@@ -39,16 +38,6 @@ void note_checked(stored::State& state, store::Term first_term) {
   state.set_withheld_from(0);
 }
 
-void note_standstill(stored::State& state, rules::Standstill standstill) {
-  auto& all = *state.mutable_standstills();
-  for (; !all.empty() && all.rbegin()->until_unix_s() >= standstill.from; all.RemoveLast())
-    standstill.from = std::min(standstill.from, all.rbegin()->from_unix_s());
-  if (all.size() >= kStandstillsKept) all.DeleteSubrange(0, 1);
-  stored::Standstill& added = *all.Add();
-  added.set_from_unix_s(standstill.from);
-  added.set_until_unix_s(standstill.until);
-}
-
 void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
   sites_ = std::move(sites);
   gateways_ = std::move(gateways);
@@ -60,7 +49,7 @@ void Claims::hear(NodeId node, const wire::Ask& ask) {
   claims_[node] = {{{ask.received()}, {ask.received_term()}},
                    {{ask.once_received()}, {ask.once_received_term()}},
                    ask.in_service(),
-                   ask.has_unvouched_s() ? std::optional(ask.unvouched_s()) : std::nullopt,
+                   ask.has_unvouched_s(),
                    came_with_rules};
 }
 
@@ -69,36 +58,35 @@ Claims::Claim Claims::claim_of(NodeId node) const {
   return claim == claims_.end() ? Claim{} : claim->second;
 }
 
-bool Claims::are_enough(const stored::State& state) const {
-  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
-  const auto vouches = [&](NodeId site) {
-    const Claim claim = claim_of(site);
-    return claim.received.version != Version{} && (claim.in_service || !was_just_forced);
-  };
-  if (2 * static_cast<size_t>(std::ranges::count_if(sites_, vouches)) > sites_.size()) return true;
-  const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
-  const size_t heard = std::ranges::count_if(gateways_, is_heard);
-  const size_t with_rules =
-      std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
-  if (was_just_forced) return with_rules == gateways_.size();
-  if (2 * heard <= gateways_.size() && 2 * with_rules < gateways_.size()) return false;
-  if (heard == gateways_.size() || was_just_founded(epoch_)) return true;
-  // What was acknowledged without these gateways had reached every site.
-  return std::ranges::any_of(sites_, is_heard) &&
-         std::ranges::none_of(sites_, [&](NodeId site) { return knows_more(site, state); });
+std::vector<NodeId> Claims::unheard() const {
+  std::vector<NodeId> nodes = gateways_;
+  nodes.insert(nodes.end(), sites_.begin(), sites_.end());
+  std::erase_if(nodes, [this](NodeId node) { return claims_.contains(node); });
+  return nodes;
 }
 
+// An acknowledged version is known to most gateways, or has reached every site.
 bool Claims::are_proof(const stored::State& state) const {
-  if (was_just_founded(epoch_) && !epoch_.replaces_another()) return true;
-  const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
-  const auto objects = [&](NodeId id) { return knows_more(id, state); };
-  const auto agrees = [&](NodeId id) { return claim_of(id).came_with_rules && !objects(id); };
-  const auto heard = std::ranges::count_if(gateways_, is_heard);
-  if (heard == std::ssize(gateways_) && std::ranges::all_of(sites_, is_heard)) return true;
-  if (2 * heard <= std::ssize(gateways_) &&
-      2 * std::ranges::count_if(gateways_, agrees) < std::ssize(gateways_))
-    return false;
-  return std::ranges::count_if(sites_, agrees) > std::ranges::count_if(sites_, objects);
+  if (is_new_mesh(epoch_) || unheard().empty()) return true;
+  const auto has_followed = [&](NodeId node) {
+    const Claim claim = claim_of(node);
+    return claim.came_with_rules && claim.was_vouched && !knows_more(node, state);
+  };
+  const bool gateways_know = 2 * std::ranges::count_if(gateways_, has_followed) >= std::ssize(gateways_);
+  return std::ranges::any_of(sites_, [&](NodeId site) {
+    return has_followed(site) && (gateways_know || claim_of(site).in_service);
+  });
+}
+
+bool Claims::are_enough(const stored::State& state) const {
+  const auto most = [](const std::vector<NodeId>& nodes, const auto& is_meant) {
+    return 2 * std::ranges::count_if(nodes, is_meant) > std::ssize(nodes);
+  };
+  if (is_new_mesh(epoch_)) return most(gateways_, [&](NodeId node) { return claims_.contains(node); });
+  if (!are_proof(state)) return false;
+  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
+  return !was_just_forced || most(sites_, [&](NodeId site) { return claim_of(site).in_service; }) ||
+         std::ranges::all_of(gateways_, [&](NodeId gateway) { return highest_at(gateway) != Version{}; });
 }
 
 bool Claims::is_foreign(Stamp stamp, const stored::State& state) const {
@@ -125,29 +113,15 @@ bool Claims::has_strayed(NodeId node, const stored::State& state) const {
 bool Claims::show_loss(const stored::State& state) const {
   if (epoch_.replaces_another() && state.head() == 0) return true;
   const auto is_witness = [&](NodeId node) { return knows_more(node, state); };
-  return std::ranges::any_of(gateways_, is_witness) ||
-         2 * static_cast<size_t>(std::ranges::count_if(sites_, is_witness)) > sites_.size();
+  const auto sites = std::ranges::count_if(sites_, is_witness);
+  const bool is_in_doubt = !is_checked(state, {epoch_.resumed_ms}) && state.skipped_to() < epoch_.resumed_ms;
+  return std::ranges::any_of(gateways_, is_witness) || 2 * sites > std::ssize(sites_) ||
+         (sites > 0 && is_in_doubt);
 }
 
 Version Claims::highest_at(NodeId node) const {
   const Claim claim = claim_of(node);
   return std::max(claim.received.version, claim.once_received.version);
-}
-
-bool Claims::know_of_any_standstill() const {
-  const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
-  const auto tells = [](const auto& entry) { return entry.second.unvouched_s.has_value(); };
-  return std::ranges::any_of(sites_, is_heard) &&
-         (std::ranges::any_of(claims_, tells) ||
-          (std::ranges::all_of(sites_, is_heard) && std::ranges::all_of(gateways_, is_heard)));
-}
-
-std::uint32_t Claims::standstill_s() const {
-  std::optional<std::uint32_t> shortest;
-  for (const auto& [node, claim] : claims_) {
-    if (const auto told = claim.unvouched_s) shortest = std::min(shortest.value_or(*told), *told);
-  }
-  return shortest.value_or(0);
 }
 
 Version Claims::seen() const {

@@ -229,9 +229,16 @@ void LogWriter::note_proven() {
   next_.set_proven_in_term(first_term_.value);
 }
 
-void LogWriter::note_standstill(rules::Standstill standstill) {
-  rollout::note_standstill(next_, standstill);
-  has_unsent_standstill_ = true;
+void LogWriter::note_sites(const std::vector<NodeId>& sites, std::uint32_t deleted_sites) {
+  if (deleted_sites > next_.deleted_sites()) {
+    next_.set_deleted_sites(deleted_sites);
+    next_.clear_sites();
+  }
+  for (const NodeId site : sites) {
+    if (std::ranges::count(next_.sites(), site.value) > 0) continue;
+    next_.add_sites(site.value);
+    has_unsent_sites_ = true;
+  }
   write_next();
 }
 
@@ -246,7 +253,7 @@ void LogWriter::write_next() {
         next_.checked_in_term() != stored_.checked_in_term() || next_.snapshot() != stored_.snapshot() ||
         next_.lost_in_term() != stored_.lost_in_term() ||
         next_.proven_in_term() != stored_.proven_in_term() ||
-        next_.accepted_in_term() != stored_.accepted_in_term() || has_unsent_standstill_ ||
+        next_.accepted_in_term() != stored_.accepted_in_term() || has_unsent_sites_ ||
         next_.clock_s() >= stored_.clock_s() + (clock_times_rules_ ? 1 : kIdleStep);
     if (operations(write) == 0 && !(state_is_due && flights_.empty())) return;
     send(std::move(write));
@@ -294,7 +301,7 @@ void LogWriter::send(store::Write write) {
     write.range_erases.push_back(versions(kLog, 0, stored_.snapshot() + 1));
   }
   put_next_state(next_, write);
-  has_unsent_standstill_ = false;
+  has_unsent_sites_ = false;
   flights_.push_back({next_});
   store_.write(term_, std::move(write), lifetime_.guard([this, sequence = next_.sequence()](bool committed) {
     if (committed) land(sequence);

@@ -72,7 +72,8 @@ class LogWriter {
   /// Records that the log has been checked against the other nodes.
   void note_checked();
   void note_proven();
-  void note_standstill(rules::Standstill standstill);
+  /// Adds to the stored sites. A profile that has deleted more of them is newer, and replaces the list.
+  void note_sites(const std::vector<NodeId>& sites, std::uint32_t deleted_sites);
 
   [[nodiscard]] bool has_written() const { return has_erased_leftovers_; }
   [[nodiscard]] bool has_stored_resumption() const {
@@ -111,7 +112,7 @@ class LogWriter {
   std::deque<Flight> flights_;
   bool has_erased_leftovers_ = false;
   bool clock_times_rules_ = false;
-  bool has_unsent_standstill_ = false;
+  bool has_unsent_sites_ = false;
   DeltaPtr snapshot_;
   size_t next_snapshot_page_ = 0;
   std::uint64_t last_snapshot_write_ = 0;

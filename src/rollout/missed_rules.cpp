@@ -16,6 +16,20 @@ void RuleRelay::offer(mesh::Mesh& mesh, const mesh::Peer& gateway, Version holds
   mesh.send_message(gateway.id, mesh::Topic::rules, as_bytes(encode(message)));
 }
 
+void RuleRelay::offer(mesh::Mesh& mesh, NodeId gateway, Version holds, std::uint64_t digest,
+                      const Partners& partners) {
+  if (holds >= partners.version() || digest == partners.digest() ||
+      sent_partners_[gateway] == partners.version() || mesh.backlog_bytes(gateway, mesh::Topic::abuse) > 0)
+    return;
+  sent_partners_[gateway] = partners.version();
+  mesh.send_message(gateway, mesh::Topic::abuse, as_bytes(partners.message()));
+}
+
+void RuleRelay::handle_session(NodeId peer) {
+  sent_.erase(peer);
+  sent_partners_.erase(peer);
+}
+
 void MissedRules::handle_message(NodeId site, ByteView payload) try {
   const auto message = decode<wire::ReleasedRules>(payload);
   if (!message) return;

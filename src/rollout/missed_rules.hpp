@@ -1,6 +1,8 @@
 // Sites pass released request rules on to gateways that lack them, so that those need not refuse everyone.
+// They pass on the partners too, whom those rules spare.
 #pragma once
 
+#include "rollout/partners.hpp"
 #include "rollout/request_rule_set.hpp"
 
 namespace seawall::rollout {
@@ -21,10 +23,13 @@ class RuleRelay {
  public:
   /// Sends them once in each session, if the gateway `holds` only an older version.
   void offer(mesh::Mesh& mesh, const mesh::Peer& gateway, Version holds, const RuleText& released);
-  void handle_session(NodeId peer) { sent_.erase(peer); }
+  /// Likewise, to one whose own have another digest.
+  void offer(mesh::Mesh& mesh, NodeId gateway, Version holds, std::uint64_t digest, const Partners& partners);
+  void handle_session(NodeId peer);
 
  private:
   std::map<NodeId, Version> sent_;
+  std::map<NodeId, Version> sent_partners_;
 };
 
 /// A gateway's end.

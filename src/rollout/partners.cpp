@@ -5,14 +5,26 @@
 
 namespace seawall::rollout {
 
-Partners::Partners(rules::PrefixSet prefixes) : prefixes_(std::move(prefixes)) {
+Partners::Partners(rules::PrefixSet prefixes, Version version)
+    : prefixes_(std::move(prefixes)), version_(version) {
   rules::PageWriter writer;
   for (const Prefix& prefix : prefixes_.outermost()) writer.add({{{{prefix}, rules::Action::allow}}});
   wire::Partners partners;
   for (std::string& page : std::move(writer).finish().pages) partners.add_pages(std::move(page));
   digest_ = std::hash<std::string>()(partners.SerializeAsString());
   partners.set_digest(digest_);
+  partners.set_version(version.value);
   message_ = encode(partners);
+}
+
+Partners Partners::shared_with(const Partners& other) const {
+  std::vector<Prefix> all;
+  std::ranges::merge(prefixes_.outermost(), other.prefixes_.outermost(), std::back_inserter(all));
+  rules::PrefixSet shared;
+  for (const Prefix& prefix : all) {
+    if (prefixes_.container_of(prefix) && other.prefixes_.container_of(prefix)) shared.append(prefix);
+  }
+  return Partners(std::move(shared), version_);
 }
 
 std::optional<Partners> Partners::from_message(ByteView message) try {
@@ -24,6 +36,7 @@ std::optional<Partners> Partners::from_message(ByteView message) try {
     partners.prefixes_.append(record.rule.match.source);
   partners.message_ = as_text(message);
   partners.digest_ = decoded->digest();
+  partners.version_ = {decoded->version()};
   return partners;
 } catch (const Error&) {
   return std::nullopt;

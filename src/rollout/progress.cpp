@@ -109,7 +109,9 @@ Version Progress::noted(Version released, Instant now) const {
 Version Progress::acknowledgeable(const Electorate& electorate, Version released, Version already,
                                   Instant now) {
   released = noted(released, now);
-  Version everywhere = released;
+  const bool knows_sites =
+      std::ranges::all_of(electorate.sites, [&](NodeId id) { return nodes_.contains(id); });
+  Version everywhere = knows_sites ? released : already;
   for (const auto& [id, node] : nodes_) {
     if (node.role == Role::site) everywhere = std::min(everywhere, node.has_standby ? already : node.holds);
   }

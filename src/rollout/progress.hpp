@@ -14,8 +14,9 @@ namespace seawall::rollout {
 /// Who counts towards an acknowledgement.
 struct Electorate {
   Roster roster;
-  Version since;    ///< The version that brought in the roster.
-  Roster previous;  ///< Sites that lack that version still listen to these.
+  Version since;              ///< The version that brought in the roster.
+  Roster previous;            ///< Sites that lack that version still listen to these.
+  std::vector<NodeId> sites;  ///< The stored ones, which a leader with an old mesh.toml may not know.
 };
 
 class Progress {

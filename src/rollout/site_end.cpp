@@ -36,6 +36,7 @@ class SiteEnd::Shell {
       logic_.handle_page(from, payload);
       timer_.set_no_later_than(logic_.next_due());
     });
+    node.mesh().on_receive(mesh::Topic::abuse, std::bind_front(&SiteLogic::handle_partners, &logic_));
     node.mesh().on_session([this](const mesh::Peer& peer) { logic_.handle_session(peer, Clock::now()); });
     timer_.set(Clock::now());
 

@@ -30,6 +30,8 @@ void SiteLogic::handle_answer(const mesh::Peer& from, ByteView payload, Instant 
   if (vouches && released >= newest_request_rules_.version) released_request_rules_ = newest_request_rules_;
   if (from.role == Role::gateway) {
     offers_[from.id] = newest;
+    if (answer->has_partners_digest())
+      relay_.offer(mesh_, from.id, newest, answer->partners_digest(), partners_);
     if (newest > received() && !stalled_since_) stalled_since_ = now;
     if (vouches) lease_.gateway_vouches(from.id, *asked, released);
   } else if (from.role == Role::controller && vouches) {
@@ -50,6 +52,11 @@ void SiteLogic::handle_page(const mesh::Peer& from, ByteView payload) {
   if (!delta) return;
   if (request_rules_.apply(*delta)) newest_request_rules_ = {delta->version, request_rules_.records()};
   installer_.add(std::move(delta));
+}
+
+void SiteLogic::handle_partners(const mesh::Peer& from, ByteView payload) {
+  if (auto partners = from.id == leader_ ? Partners::from_message(payload) : std::nullopt)
+    partners_ = std::move(*partners);
 }
 
 void SiteLogic::handle_session(const mesh::Peer& peer, Instant now) {
@@ -117,6 +124,10 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
   ask.set_pages(subscriber_.pages_taken());
   ask.set_request_rules_digest(released_request_rules_.digest);
   ask.set_request_rules_version(released_request_rules_.version.value);
+  ask.set_relays_partners(true);
+  ask.set_partners_digest(partners_.digest());
+  if (peer.role == Role::controller)
+    ask.set_hears_gateway(std::ranges::any_of(mesh_.peers(Role::gateway), &mesh::Peer::reachable));
   ask.set_holds(enforced().value);
   ask.set_in_service(lease_.until() > now);
   if (vouched_at_) ask.set_unvouched_s(std::max<std::int64_t>((now - *vouched_at_) / 1s, 0));

@@ -17,6 +17,7 @@ class SiteLogic {
 
   void handle_answer(const mesh::Peer& from, ByteView payload, Instant now);
   void handle_page(const mesh::Peer& from, ByteView payload);
+  void handle_partners(const mesh::Peer& from, ByteView payload);
   /// What an earlier run had received.
   void remember(Stamp stamp, bool is_proven) {
     once_received_ = stamp;
@@ -61,6 +62,7 @@ class SiteLogic {
   RequestRuleSet request_rules_;
   RuleText newest_request_rules_;
   RuleText released_request_rules_;
+  Partners partners_;
   RuleRelay relay_;
 
   Instant next_ask_;

@@ -17,7 +17,6 @@ namespace {
 constexpr std::string_view kFirstLine = "# Seawall rules, format 1";
 constexpr std::string_view kLastLine = "# end";
 constexpr std::string_view kZstdMagic = "\x28\xb5\x2f\xfd";
-constexpr size_t kMaxBackupBytes = size_t{512} << 20;
 constexpr std::string_view kMadeAt = "\n# made at Unix time ";
 constexpr std::string_view kAccountsOf = "\n# accounts of the profiles ";
 
@@ -33,17 +32,14 @@ bool names_account(const Record& record) {
 }
 
 /// Zero if the backup does not say.
-std::time_t age_of(std::string_view header, std::time_t unix_time, std::span<const Standstill> standstills) {
+std::time_t age_of(std::string_view header, std::time_t unix_time) {
   const size_t line = header.find(kMadeAt);
   if (line == std::string_view::npos) return 0;
   header.remove_prefix(line + kMadeAt.size());
   std::time_t made = 0;
   if (!absl::SimpleAtoi(view(header.substr(0, header.find('\n'))), &made) || made < 0)
     throw InputError("the time when the backup was made is no number");
-  std::time_t age = unix_time - made;
-  for (const auto& [from, until] : standstills)
-    age -= std::max<std::time_t>(std::min(until, unix_time) - std::max(from, made), 0);
-  return std::max<std::time_t>(age, 0);
+  return std::max<std::time_t>(unix_time - made, 0);
 }
 
 }  // namespace
@@ -76,7 +72,7 @@ std::string write_backup(const Book& book, LogTime now, std::time_t unix_time, s
   return text += fmt::format("{}\n", kLastLine);
 }
 
-Edit read_backup(std::string_view file, std::time_t unix_time, std::span<const Standstill> standstills) {
+Edit read_backup(std::string_view file, std::time_t unix_time) {
   file = trim(plain_text(file));
   if (!is_word(trim(file.substr(0, file.find('\n'))), kFirstLine))
     throw InputError("a backup starts with '{}'", kFirstLine);
@@ -85,7 +81,7 @@ Edit read_backup(std::string_view file, std::time_t unix_time, std::span<const S
   size_t start = file.find("\n[");
   if (!parse_changes(file.substr(0, start)).empty())
     throw InputError("the backup has rules above its first [LIST]");
-  const std::time_t age = age_of(file.substr(0, start), unix_time, standstills);
+  const std::time_t age = age_of(file.substr(0, start), unix_time);
   Edit edit{.kind = Edit::Kind::replace_all};
   while (start != std::string_view::npos) {
     const size_t end = file.find("\n[", start + 1);

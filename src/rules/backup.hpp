@@ -3,11 +3,12 @@
 #pragma once
 
 #include <ctime>
-#include <span>
 
 #include "rules/book.hpp"
 
 namespace seawall::rules {
+
+constexpr size_t kMaxBackupBytes = size_t{512} << 20;
 
 /// A line of a backup that is empty by right. 0.2.0 also gave empty ones after it had lost its rules.
 constexpr std::string_view kNoRulesLine = "# no rules";
@@ -18,15 +19,8 @@ std::string write_backup(const Book& book, LogTime now, std::time_t unix_time = 
 /// Whether it has such rules from other profiles.
 bool has_foreign_accounts(std::string_view file, std::uint64_t authority);
 
-/// Unix times between which no rule grew older.
-struct Standstill {
-  std::time_t from = 0;
-  std::time_t until = 0;
-};
-
 /// The edit that restores it, without the rules that have expired since. Throws InputError for a bad line.
-Edit read_backup(std::string_view file, std::time_t unix_time = 0,
-                 std::span<const Standstill> standstills = {});
+Edit read_backup(std::string_view file, std::time_t unix_time = 0);
 
 constexpr const char* kCompressedBackupType = "application/zstd";
 /// As zstd, so that one call can carry it.

@@ -24,6 +24,10 @@ bool blocks(const Change& change) {
   return !change.remove && (change.rule.action == Action::drop || change.rule.action == Action::limit);
 }
 
+bool is_host(const Prefix& source) {
+  return source.length() >= (source.address().is_v4() ? 32 : 64);
+}
+
 bool key_is_less(const Record& a, const Record& b) {
   return compare_keys(a, b) < 0;
 }
@@ -57,12 +61,29 @@ void add_removals(std::vector<Record>& changes, const Table& table, const auto& 
   add_held(changes, table, true, unwanted);
 }
 
+/// Whether these changes could cut off more than a few hosts. Ending an allow may.
+bool may_cut_off_many(const Applied& applied) {
+  size_t hosts = 0;
+  const auto is_wide = [&](const Pages& pages, const auto& matters) {
+    PageReader reader(pages.pages);
+    while (const Record* record = reader.next()) {
+      if (!record->request && matters(*record) &&
+          (!is_host(record->rule.match.source) || ++hosts > kFewClients))
+        return true;
+    }
+    return false;
+  };
+  return is_wide(applied.stored, blocks) || is_wide(applied.inverse, [](const Record& old) {
+           return !old.remove && old.rule.action == Action::allow;
+         });
+}
+
 /// Leaves out the clients that the changes name one by one, if they are few.
 std::vector<LiveClient> without_named(std::vector<LiveClient> cut, std::span<const Record> changes) {
   if (cut.size() > kFewClients) return cut;
   for (const Record& change : changes) {
     const Prefix& source = change.rule.match.source;
-    if (source.length() >= (source.address().is_v4() ? 32 : 64))
+    if (is_host(source))
       std::erase_if(cut, [&](const LiveClient& client) { return source.contains(client.address); });
   }
   return cut;
@@ -183,6 +204,7 @@ Edited Book::edit(Edit edit, const Circumstances& circumstances) {
   Edited result;
   auto new_lists = assign_lists(edit);
   if (edit.kind == Edit::Kind::undo) keep_later_changes(edit, circumstances.now, result);
+  if (edit.refuse_other_lists) check_removals(edit);
   complete(edit, circumstances);
   if (std::ranges::all_of(edit.records, &Change::remove)) new_lists.clear();
   if (names_.size() + new_lists.size() > kMaxLists) {
@@ -242,8 +264,9 @@ void Book::keep_later_changes(Edit& edit, LogTime now, Edited& result) const {
         "left no way to tell which",
         edit.undone.value);
   }
-  result.kept += std::erase_if(
-      edit.records, [&](const Record& undo) { return table_.has_changed_since(edit.undone, undo, now); });
+  result.kept += std::erase_if(edit.records, [&](const Record& undo) {
+    return table_.has_changed_since(edit.undone, undo, now, edit.later_undos);
+  });
   if (result.kept > 0 && edit.records.empty())
     result.refusal =
         fmt::format("later writes have changed every rule that version {} did", edit.undone.value);
@@ -264,6 +287,19 @@ void Book::complete(Edit& edit, const Circumstances& circumstances) const {
     }
   }
   normalise(edit.records, circumstances.version);
+}
+
+void Book::check_removals(const Edit& edit) const {
+  for (Record record : edit.records) {
+    if (!record.remove || table_.find(record)) continue;
+    if (!record.request && table_.covering(record.rule.match.source.address()).empty()) continue;
+    for (record.list = {}; record.list.value < names_.size(); ++record.list.value) {
+      if (const auto held = table_.find(record)) {
+        throw InputError("'{}' is not in '{}', but in: {}; see --list", to_string(*held), edit.list,
+                         names_[record.list.value]);
+      }
+    }
+  }
 }
 
 void Book::honour_protection(Edit& edit, Edited& result) const {
@@ -327,6 +363,10 @@ void Book::try_out(const Edit& edit, const Circumstances& circumstances, Edited&
     result.refusal =
         fmt::format("it would cut off {:.0f}% of live clients, {} among them; force it if that is meant",
                     100 * result.cut_off_share, cut.front().address.to_string());
+  } else if (!edit.knows_clients && may_cut_off_many(result.applied)) {
+    result.refusal =
+        "it may cut off live clients, whom the gateways have yet to report; force it if that is meant";
+    result.is_early = true;
   }
 }
 

@@ -43,6 +43,10 @@ struct Edit {
   std::vector<std::string> lists;
   Version undone;
   size_t undone_removals = SIZE_MAX;  ///< That version removed no more rules.
+  std::set<Version> later_undos;      ///< What these put back counts as unchanged.
+  bool refuse_other_lists =
+      false;                  ///< Rather than pass over the removal of a rule that only another list holds.
+  bool knows_clients = true;  ///< Otherwise it needs force if it might cut off more than a few.
 };
 
 /// What an edit is judged against.
@@ -56,6 +60,7 @@ struct Circumstances {
 
 struct Edited {
   std::optional<std::string> refusal;  ///< If set, nothing changed.
+  bool is_early = false;               ///< The refusal is only for want of knowing the clients.
   Applied applied;
   size_t left_out = 0;  ///< Its rules that are suspended, since they would block a protected address.
   size_t kept = 0;      ///< Later changes that an undo left alone.
@@ -87,6 +92,7 @@ class Book {
   [[nodiscard]] std::vector<std::pair<ListId, std::string>> assign_lists(Edit& edit) const;
   void keep_later_changes(Edit& edit, LogTime now, Edited& result) const;
   void complete(Edit& edit, const Circumstances& circumstances) const;
+  void check_removals(const Edit& edit) const;
   void honour_protection(Edit& edit, Edited& result) const;
   void try_out(const Edit& edit, const Circumstances& circumstances, Edited& result);
   void add_woken(std::vector<Record>& changes) const;

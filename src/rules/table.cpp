@@ -130,10 +130,13 @@ std::optional<Record> Table::find(const Record& key) const {
   return key.request ? find_in(by_request_, key.request) : find_in(by_source_, key.rule.match.source);
 }
 
-bool Table::has_changed_since(Version version, const Record& undo, LogTime now) const {
+bool Table::has_changed_since(Version version, const Record& undo, LogTime now,
+                              const std::set<Version>& later_undos) const {
   const std::uint64_t left = undo.since.value;
-  if (const auto held = find(undo))
-    return held->since != version && fingerprint(*held) != left && fingerprint(*held) != fingerprint(undo);
+  if (const auto held = find(undo)) {
+    const bool was_put_back = later_undos.contains(held->since) && fingerprint(*held) == left;
+    return held->since != version && !was_put_back && fingerprint(*held) != fingerprint(undo);
+  }
   const LogTime expires = left >> 32;
   return left != 0 && !undo.remove && (expires == 0 || expires > now);
 }

@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 
 #include "rules/pages.hpp"
@@ -43,7 +44,8 @@ class Table {
   [[nodiscard]] const PrefixSet& protection() const { return protection_; }
 
   /// Whether a later write has changed what `undo`, a record of that version's Applied::undo, would put back.
-  [[nodiscard]] bool has_changed_since(Version version, const Record& undo, LogTime now) const;
+  [[nodiscard]] bool has_changed_since(Version version, const Record& undo, LogTime now,
+                                       const std::set<Version>& later_undos) const;
 
   /// The one with the same key.
   [[nodiscard]] std::optional<Record> find(const Record& key) const;

@@ -59,6 +59,7 @@ class PaperStore : public store::Store {
   void on_leadership(std::function<void(std::optional<store::Term>)> handler) override { handler_ = handler; }
   [[nodiscard]] std::optional<store::Term> term() const override { return term_; }
   [[nodiscard]] store::Term first_term() const override { return quorum_.first_term; }
+  [[nodiscard]] store::Epoch epoch() const override { return {.resumed_ms = quorum_.first_term.value}; }
   [[nodiscard]] std::optional<config::NodeId> leader() const override { return std::nullopt; }
 
   void read(const std::string& prefix,

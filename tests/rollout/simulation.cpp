@@ -84,6 +84,7 @@ void Simulation::start_site(const std::string& name, mesh::Mesh& mesh) {
   mesh.on_receive(Topic::lease,
                   [&](const Peer& from, ByteView bytes) { logic.handle_answer(from, bytes, now()); });
   mesh.on_receive(Topic::rules, std::bind_front(&SiteLogic::handle_page, &logic));
+  mesh.on_receive(Topic::abuse, std::bind_front(&SiteLogic::handle_partners, &logic));
   mesh.on_session([&](const Peer& peer) { logic.handle_session(peer, now()); });
 }
 

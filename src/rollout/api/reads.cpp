@@ -45,10 +45,13 @@ void inspect(const Call& call, std::function<void(const Book&)> look, std::funct
 
 /// Runs `look` off the loop. It returns the members of a JSON object as text, because a million rules as a
 /// tree of values would take a gigabyte.
-void answer_from_book(const Call& call, std::function<std::string(const Book&)> look) {
+void answer_from_book(const Routes& routes, const Call& call, std::function<std::string(const Book&)> look) {
   auto members = std::make_shared<std::string>();
+  if (const std::string doubt = routes.doubt(); !doubt.empty())
+    *members = fmt::format(R"("warning":{},)", Json(doubt).dump());
   inspect(
-      call, [members, look = std::move(look)](const Book& book) { *members = look(book); },
+      call,
+      [members, look = std::move(look)](const Book& book) { *members = look(book).insert(0, *members); },
       [members, respond = call.respond](Version version) {
         respond({.body = fmt::format("{{\"version\":{},{}}}\n", version.value, *members)});
       });
@@ -83,7 +86,7 @@ std::string list_rules(const Book& book, const Selection& selection, rules::LogT
   return text + "]";
 }
 
-void get_rules(const Call& call) {
+void get_rules(const Routes& routes, const Call& call) {
   const Parameters& given = call.parameters;
   Selection selection{.offset = given.number("offset", 0, kMaxListed),
                       .limit = given.number("limit", 1000, kMaxPage),
@@ -94,7 +97,7 @@ void get_rules(const Call& call) {
     if (!within) throw InputError("{} is not a prefix", rules::quote(given.text("within")));
     selection.within = rules::unmapped(*within);
   }
-  answer_from_book(call, [selection, now = call.leader.clock()](const Book& book) {
+  answer_from_book(routes, call, [selection, now = call.leader.clock()](const Book& book) {
     return list_rules(book, selection, now);
   });
 }
@@ -114,8 +117,8 @@ void get_backup(const Routes& routes, const Call& call) {
       [response, respond = call.respond](Version) { respond(std::move(*response)); });
 }
 
-void get_lists(const Call& call) {
-  answer_from_book(call, [](const Book& book) {
+void get_lists(const Routes& routes, const Call& call) {
+  answer_from_book(routes, call, [](const Book& book) {
     Json lists = Json::object();
     for (const std::string& name : book.list_names()) {
       if (const size_t size = book.table().size_of(*book.find_list(name))) lists[name] = size;
@@ -238,9 +241,10 @@ void get_explanation(const node::Node& node, const Call& call) {
 
 void add_read_routes(Routes& routes) {
   const auto node = std::cref(routes.node());
-  routes.add("GET", "/v1/rules", {"list", "within", "requests", "offset", "limit"}, get_rules);
+  routes.add("GET", "/v1/rules", {"list", "within", "requests", "offset", "limit"},
+             std::bind_front(get_rules, std::cref(routes)));
   routes.add("GET", "/v1/rules/backup", {}, std::bind_front(get_backup, std::cref(routes)));
-  routes.add("GET", "/v1/rules/lists", {}, get_lists);
+  routes.add("GET", "/v1/rules/lists", {}, std::bind_front(get_lists, std::cref(routes)));
   routes.add("GET", "/v1/rules/history", {"user", "mine", "until", "limit"}, get_history);
   routes.add("GET", "/v1/rules/version", {"acknowledged", "timeout_s"}, std::bind_front(get_version, node));
   routes.add("GET", "/v1/explain", {"address", "packet"}, std::bind_front(get_explanation, node));

@@ -67,7 +67,7 @@ void Routes::add(const std::string& method, const std::string& path, std::vector
       confirm_reads();
     };
     try {
-      handler({request, Parameters(request.query, known), *leader(), once});
+      handler({request, Parameters(request.query, known), *leader(), logic_.knows_clients(), once});
     } catch (...) {
       if (open_calls_.erase(number) > 0) throw;  // for the router to answer
     }
@@ -108,13 +108,26 @@ void Routes::abandon_stuck_writes() {
   }
 }
 
+std::string Routes::unheard() const {
+  std::vector<std::string> names;
+  for (const NodeId id : logic_.unheard()) {
+    if (const config::Member* member = node_.config().find_member(id)) names.push_back(member->name);
+  }
+  return names.empty() ? "gateways with their disks" : fmt::to_string(fmt::join(names, " and "));
+}
+
+std::string Routes::doubt() const {
+  if (leader()->is_on_hold()) return "the rules are on hold: sites enforce rules that the store has lost";
+  return leader()->is_checked() ? "" : "the store may have lost rules: it has yet to hear from " + unheard();
+}
+
 std::optional<http::Response> Routes::refuse_copy() const {
   if (leader() == nullptr) return http::Response::error(503, logic_.obstacle());
   if (leader()->is_on_hold()) {
     return http::Response::error(
         409, "the store has lost its rules, and gives no backup until `seawall rules restore` or `resume`");
   }
-  if (!leader()->is_checked()) return http::Response::error(503, kMayHaveLostRules);
+  if (!leader()->is_checked()) return http::Response::error(503, doubt());
   return std::nullopt;
 }
 

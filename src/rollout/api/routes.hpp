@@ -6,9 +6,6 @@
 
 namespace seawall::rollout::api {
 
-constexpr const char* kMayHaveLostRules =
-    "the store may have lost rules: too few gateways and sites have been heard to tell";
-
 /// Typed access to a call's query. Each throws InputError.
 class Parameters {
  public:
@@ -31,6 +28,7 @@ struct Call {
   const http::Request& request;
   Parameters parameters;
   Leader& leader;
+  bool knows_clients;
   http::Respond respond;  ///< Does nothing if the leader has gone, and the caller has had a 503.
 };
 
@@ -50,6 +48,10 @@ class Routes {
   [[nodiscard]] std::optional<http::Response> refuse_copy() const;
   /// That of the rules also waits for the nodes that may know later ones.
   [[nodiscard]] std::optional<http::Response> refuse_backup() const;
+  /// The nodes that an unchecked store waits for, in words.
+  [[nodiscard]] std::string unheard() const;
+  /// Why the sites may enforce other rules than the store has. Empty if they do not. It needs a leader.
+  [[nodiscard]] std::string doubt() const;
   [[nodiscard]] const node::Node& node() const { return node_; }
   [[nodiscard]] store::Store& store() const { return store_; }
   [[nodiscard]] ControllerLogic& logic() const { return logic_; }

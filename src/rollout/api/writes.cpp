@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "rollout/api/routes.hpp"
+#include "rollout/api/upload.hpp"
 #include "rules/backup.hpp"
 #include "rules/list_file.hpp"
 #include "rules/request_match.hpp"
@@ -18,8 +19,9 @@ using rules::Edit;
 
 constexpr std::string_view kListsPath = "/v1/rules/lists/";
 constexpr std::string_view kDefaultList = "manual";
+/// Begins the summary of an undo.
+constexpr std::string_view kUndo = "undo ";
 constexpr size_t kMaxShownChanges = 100'000;
-constexpr const char* kTooFewHeard = "the store has yet to hear from the sites and gateways";
 constexpr const char* kForeignAccounts =
     "the backup was made with other profiles, so its `account` rules match nobody unless you kept "
     "account.key; add them again with the digests that `seawall rules account` now gives";
@@ -63,6 +65,8 @@ void answer(Leader& leader, const Verdict& verdict, const Reply& reply) {
       return reply.respond(Response::error(400, verdict.reason));
     case Verdict::Kind::refused:
       return reply.respond(Response::error(409, verdict.reason));
+    case Verdict::Kind::early:
+      return reply.respond(Response::error(503, verdict.reason));
     case Verdict::Kind::busy:
       return reply.respond(Response::error(429, verdict.reason));
     case Verdict::Kind::tried:
@@ -116,6 +120,7 @@ Submission make_submission(const Call& call, const std::string& summary, const s
 
 Edit make_edit(const Call& call, Edit::Kind kind, std::string_view list = "") {
   Edit edit{.kind = kind, .force = call.parameters.flag("force"), .dry_run = call.parameters.flag("dry_run")};
+  edit.knows_clients = call.knows_clients;
   if (kind == Edit::Kind::change || kind == Edit::Kind::sync) edit.list = rules::list_name(list);
   if (edit.list == rules::kMeshList) throw InputError("the list 'mesh' follows mesh.toml; use 'protected'");
   return edit;
@@ -133,6 +138,7 @@ void change(const Routes& routes, const Call& call) {
   Edit edit = make_edit(call, replaces ? Edit::Kind::sync : Edit::Kind::change,
                         call.parameters.text("list", kDefaultList));
   edit.refuse_protected = call.parameters.flag("strict");
+  edit.refuse_other_lists = call.parameters.flag("check_list");
   const std::string& body = call.request.body;
   const std::string meaning = (replaces ? "replace " : "change ") + edit.list;
   const std::string first_line = body.substr(0, std::min<size_t>(body.find_first_of("\r\n"), 120));
@@ -177,17 +183,27 @@ void clear(const Call& call) {
   submit(call.leader, std::move(submission), Reply(call));
 }
 
-void restore(const Routes& routes, const Call& call) {
-  if (routes.logic().awaits_a_node()) return call.respond(Response::error(503, kTooFewHeard));
+void restore(const Routes& routes, const std::shared_ptr<Upload>& upload, const Call& call) {
+  const bool is_in_parts = call.parameters.has("offset");
+  if (is_in_parts) {
+    upload->add(call.request.user + " " + call.parameters.text("id"),
+                call.parameters.number("offset", 0, rules::kMaxBackupBytes), call.request.body);
+  }
+  if (call.parameters.flag("more")) {
+    if (!is_in_parts) throw InputError("a part needs the parameter offset");
+    return call.respond(Response::json(Json::object()));
+  }
   const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
-  submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all), body = call.request.body,
+  submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all),
+                          body = is_in_parts ? upload->take() : call.request.body,
                           authority = routes.node().authority(), warning = reply.warning,
-                          now = std::time(nullptr), standstills = routes.logic().standstills()] {
+                          now = std::time(nullptr)] {
     const std::string file = rules::expand_backup(body);
-    Edit edit = rules::read_backup(file, now, standstills);
+    Edit edit = rules::read_backup(file, now);
     edit.force = options.force;
     edit.dry_run = options.dry_run;
+    edit.knows_clients = options.knows_clients;
     if (edit.lists.empty() && !edit.force && file.find(rules::kNoRulesLine) == std::string::npos)
       throw InputError("the backup has no rules; force it to empty every list");
     if (rules::has_foreign_accounts(file, authority)) *warning = kForeignAccounts;
@@ -198,7 +214,6 @@ void restore(const Routes& routes, const Call& call) {
 
 /// The call that completes a restore says nothing of the plan, which has its own backup.
 void resume(const Routes& routes, const Call& call) {
-  if (routes.logic().awaits_a_node()) return call.respond(Response::error(503, kTooFewHeard));
   Leader& leader = call.leader;
   const auto is_restore_in_hold = [&](const stored::Receipt& receipt) {
     return receipt.version() > leader.state().skipped_to() && receipt.summary() == kRestore;
@@ -234,10 +249,15 @@ void undo(const Routes& routes, const Call& call) {
   const stored::Receipt* found = call.leader.editor().history().find(version);
   const auto receipt =
       found != nullptr && version <= call.leader.head() ? std::optional(*found) : std::nullopt;
+  Edit edit = make_edit(call, Edit::Kind::undo);
+  const auto& receipts = call.leader.editor().history().receipts();
+  for (const auto& [later, write] : std::ranges::subrange(receipts.upper_bound(version), receipts.end())) {
+    if (write.summary().starts_with(kUndo)) edit.later_undos.insert(later);
+  }
   read_undo(
       routes.store(), version,
-      [&routes, version, receipt, reply = Reply(call), edit = make_edit(call, Edit::Kind::undo),
-       submission = make_submission(call, fmt::format("undo {}", version.value))](auto inverse) mutable {
+      [&routes, version, receipt, reply = Reply(call), edit,
+       submission = make_submission(call, fmt::format("{}{}", kUndo, version.value))](auto inverse) mutable {
         if (routes.leader() == nullptr) return reply.respond(Response::error(503, "the leader changed"));
         if (!inverse) return reply.respond(Response::error(503, "the controllers have no quorum"));
         submission.bytes = inverse->bytes();
@@ -250,13 +270,14 @@ void undo(const Routes& routes, const Call& call) {
 
 void add_write_routes(Routes& routes) {
   const std::string list_path = std::string(kListsPath) + "*";
-  routes.add("POST", "/v1/rules/changes", write_parameters({"list", "strict", "replace"}),
+  routes.add("POST", "/v1/rules/changes", write_parameters({"list", "strict", "replace", "check_list"}),
              std::bind_front(change, std::cref(routes)));
   routes.add("PUT", list_path, write_parameters({"rule", "column"}), sync);
   routes.add("DELETE", list_path, write_parameters({}), clear);
   routes.add("POST", "/v1/rules/undo", write_parameters({"version"}),
              std::bind_front(undo, std::cref(routes)));
-  routes.add("POST", "/v1/rules/restore", write_parameters({}), std::bind_front(restore, std::cref(routes)));
+  routes.add("POST", "/v1/rules/restore", write_parameters({"offset", "more"}),
+             std::bind_front(restore, std::cref(routes), std::make_shared<Upload>()));
   routes.add("POST", "/v1/rules/resume", {}, std::bind_front(resume, std::cref(routes)));
 }
 
