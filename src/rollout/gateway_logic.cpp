@@ -140,7 +140,7 @@ void GatewayLogic::ask(NodeId controller, Instant now) {
   ask.set_holds(archive_.newest().value);
   ask.set_released(released_.value);
   ask.set_in_service(vouches_);
-  if (vouches_) ask.set_unvouched_s(std::max<std::int64_t>((now - vouched_for_) / 1s, 0));
+  if (subscriber_.follows_proof()) ask.set_unvouched_s(std::max<std::int64_t>((now - vouched_for_) / 1s, 0));
   ask.set_partners_digest(partners_.digest());
   send_lease_datagram(mesh_, controller, ask);
 }

@@ -6,8 +6,8 @@ namespace {
 /// Every write of the state carries them. A node that is further behind is judged by its number alone.
 constexpr int kSpellsKept = 32;
 
-bool is_new_mesh(const store::Epoch& epoch) {
-  return epoch.founded_ms != 0 && epoch.founded_ms == epoch.resumed_ms && !epoch.replaces_another();
+bool was_just_founded(const store::Epoch& epoch) {
+  return epoch.founded_ms != 0 && epoch.founded_ms == epoch.resumed_ms;
 }
 
 }  // namespace
@@ -44,13 +44,15 @@ void Claims::set_members(std::vector<NodeId> sites, Roster gateways) {
 }
 
 void Claims::hear(NodeId node, const wire::Ask& ask) {
-  const bool has_rules = !ask.is_unproven() && (ask.received() != 0 || ask.once_received() != 0);
-  const bool came_with_rules = claims_.contains(node) ? claims_[node].came_with_rules : has_rules;
-  claims_[node] = {{{ask.received()}, {ask.received_term()}},
-                   {{ask.once_received()}, {ask.once_received_term()}},
-                   ask.in_service(),
-                   ask.has_unvouched_s(),
-                   came_with_rules};
+  const auto [entry, is_first] = claims_.try_emplace(node);
+  Claim& claim = entry->second;
+  claim.received = {{ask.received()}, {ask.received_term()}};
+  claim.once_received = {{ask.once_received()}, {ask.once_received_term()}};
+  claim.in_service = ask.in_service();
+  if (!is_first) return;
+  claim.came_with_rules = !ask.is_unproven() && (ask.received() != 0 || ask.once_received() != 0);
+  claim.came_vouched = claim.came_with_rules && ask.has_unvouched_s();
+  claim.came_with_lease = ask.in_service();
 }
 
 Claims::Claim Claims::claim_of(NodeId node) const {
@@ -65,28 +67,35 @@ std::vector<NodeId> Claims::unheard() const {
   return nodes;
 }
 
+bool Claims::are_enough(const stored::State& state) const {
+  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
+  const auto vouches = [&](NodeId site) {
+    const Claim claim = claim_of(site);
+    return claim.received.version != Version{} && (claim.in_service || !was_just_forced);
+  };
+  if (2 * static_cast<size_t>(std::ranges::count_if(sites_, vouches)) > sites_.size()) return true;
+  const auto is_heard = [&](NodeId id) { return claims_.contains(id); };
+  const size_t heard = std::ranges::count_if(gateways_, is_heard);
+  const size_t with_rules =
+      std::ranges::count_if(gateways_, [&](NodeId id) { return highest_at(id) != Version{}; });
+  if (was_just_forced) return with_rules == gateways_.size();
+  if (2 * heard <= gateways_.size() && 2 * with_rules < gateways_.size()) return false;
+  if (heard == gateways_.size() || was_just_founded(epoch_)) return true;
+  // What was acknowledged without these gateways had reached every site.
+  return std::ranges::any_of(sites_, [&](NodeId site) { return claim_of(site).came_with_rules; }) &&
+         std::ranges::none_of(sites_, [&](NodeId site) { return knows_more(site, state); });
+}
+
 // An acknowledged version is known to most gateways, or has reached every site.
 bool Claims::are_proof(const stored::State& state) const {
-  if (is_new_mesh(epoch_) || unheard().empty()) return true;
+  if ((was_just_founded(epoch_) && !epoch_.replaces_another()) || unheard().empty()) return true;
   const auto has_followed = [&](NodeId node) {
-    const Claim claim = claim_of(node);
-    return claim.came_with_rules && claim.was_vouched && !knows_more(node, state);
+    return claim_of(node).came_vouched && !knows_more(node, state);
   };
   const bool gateways_know = 2 * std::ranges::count_if(gateways_, has_followed) >= std::ssize(gateways_);
   return std::ranges::any_of(sites_, [&](NodeId site) {
-    return has_followed(site) && (gateways_know || claim_of(site).in_service);
+    return has_followed(site) && (gateways_know || claim_of(site).came_with_lease);
   });
-}
-
-bool Claims::are_enough(const stored::State& state) const {
-  const auto most = [](const std::vector<NodeId>& nodes, const auto& is_meant) {
-    return 2 * std::ranges::count_if(nodes, is_meant) > std::ssize(nodes);
-  };
-  if (is_new_mesh(epoch_)) return most(gateways_, [&](NodeId node) { return claims_.contains(node); });
-  if (!are_proof(state)) return false;
-  const bool was_just_forced = epoch_.replaces_another() && state.checked_in_term() < epoch_.founded_ms;
-  return !was_just_forced || most(sites_, [&](NodeId site) { return claim_of(site).in_service; }) ||
-         std::ranges::all_of(gateways_, [&](NodeId gateway) { return highest_at(gateway) != Version{}; });
 }
 
 bool Claims::is_foreign(Stamp stamp, const stored::State& state) const {
@@ -114,7 +123,8 @@ bool Claims::show_loss(const stored::State& state) const {
   if (epoch_.replaces_another() && state.head() == 0) return true;
   const auto is_witness = [&](NodeId node) { return knows_more(node, state); };
   const auto sites = std::ranges::count_if(sites_, is_witness);
-  const bool is_in_doubt = !is_checked(state, {epoch_.resumed_ms}) && state.skipped_to() < epoch_.resumed_ms;
+  const bool is_in_doubt =
+      state.proven_in_term() != epoch_.resumed_ms && state.skipped_to() < epoch_.resumed_ms;
   return std::ranges::any_of(gateways_, is_witness) || 2 * sites > std::ssize(sites_) ||
          (sites > 0 && is_in_doubt);
 }

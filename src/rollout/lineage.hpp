@@ -30,18 +30,19 @@ class Claims {
   void set_members(std::vector<NodeId> sites, Roster gateways);
   void hear(NodeId node, const wire::Ask& ask);
 
-  /// Whether those that were heard would know of any acknowledged version. One that has restarted may be on
-  /// an old disk too, so it takes every node, unless some have followed the log without a break: a site that
-  /// has its lease, or half of the gateways and a site.
-  [[nodiscard]] bool are_proof(const stored::State& state) const;
-  /// Whether the log may be served. A store that was just forced also needs most sites' leases, or every
-  /// gateway's rules, and a new mesh only most gateways.
+  /// Whether those that were heard would know of any acknowledged version, if their own disks are sound: most
+  /// sites with their rules, half of the gateways with theirs, or most gateways. While a gateway is missing,
+  /// the others also need a site with its rules. A store that was just forced needs most sites' leases, or
+  /// every gateway's rules.
   [[nodiscard]] bool are_enough(const stored::State& state) const;
+  /// Whether they would even so, as a backup needs. That takes every node, unless some have followed the log
+  /// without a break: a site that has its lease, or half of the gateways and a site.
+  [[nodiscard]] bool are_proof(const stored::State& state) const;
   [[nodiscard]] std::vector<NodeId> unheard() const;
   /// Whether that node has a version that the log lacks. What a site only remembers is left out, since a
   /// skip for its sake would hide the loss from the nodes that are yet to return.
   [[nodiscard]] bool has_strayed(NodeId node, const stored::State& state) const;
-  /// Whether a gateway has had one, or most sites. One site's word counts only until the log is checked, and
+  /// Whether a gateway has had one, or most sites. One site's word counts only until there is proof, and
   /// once for each start of the store. An empty store in place of another has lost everything.
   [[nodiscard]] bool show_loss(const stored::State& state) const;
   /// The highest number at a gateway, or at most sites.
@@ -53,8 +54,11 @@ class Claims {
     Stamp received;
     Stamp once_received;
     bool in_service = false;
-    bool was_vouched = false;      ///< By the controllers, in its present run.
-    bool came_with_rules = false;  ///< Those from an unproven store, such as ours, prove nothing.
+    // These three are as it first said, since what it has from an unproven store, such as ours, proves
+    // nothing.
+    bool came_with_rules = false;
+    bool came_vouched = false;
+    bool came_with_lease = false;
   };
 
   [[nodiscard]] Claim claim_of(NodeId node) const;

@@ -20,12 +20,13 @@ void QuorumWitness::tick(store::Term term, const Claims& claims, Instant now) {
     if (!state) return;
     last_read_took_ = now_ - began;
     const bool is_known = is_checked(*state, store_.first_term()) || claims.are_enough(*state);
+    const bool is_proven = state->proven_in_term() == store_.first_term().value || claims.are_proof(*state);
     const bool vouches = is_known && !state->on_hold() && !claims.show_loss(*state);
     for (auto& [to, answer] : answers) {
       answer.set_released(state->released());
       answer.set_released_term(term_of(*state, {state->released()}).value);
       answer.set_newest(state->head());
-      answer.set_is_unproven(state->proven_in_term() != store_.first_term().value);
+      answer.set_is_unproven(!is_proven);
       if (!vouches) answer.Clear();
       answer.set_leader_term(term.value);
       send_lease_datagram(mesh_, to, answer);

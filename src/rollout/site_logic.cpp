@@ -130,7 +130,8 @@ void SiteLogic::ask(const mesh::Peer& peer, Instant now) {
     ask.set_hears_gateway(std::ranges::any_of(mesh_.peers(Role::gateway), &mesh::Peer::reachable));
   ask.set_holds(enforced().value);
   ask.set_in_service(lease_.until() > now);
-  if (vouched_at_) ask.set_unvouched_s(std::max<std::int64_t>((now - *vouched_at_) / 1s, 0));
+  if (vouched_at_ && subscriber_.follows_proof())
+    ask.set_unvouched_s(std::max<std::int64_t>((now - *vouched_at_) / 1s, 0));
   ask.set_room_for_rules(capacity_.rules);
   ask.set_room_for_detailed_rules(capacity_.detailed_rules);
   send_lease_datagram(mesh_, peer.id, ask);

@@ -28,11 +28,14 @@ class Subscriber {
 
   /// Takes an answer in which the controllers vouch.
   void compare_with(const wire::Answer& answer) {
+    follows_proof_ = !answer.is_unproven();
     is_proven_ |= !answer.is_unproven() && received_.value >= answer.released();
   }
   void set_proven(bool is_proven) { is_proven_ = is_proven; }
   /// See Ask::is_unproven.
   [[nodiscard]] bool is_proven() const { return is_proven_; }
+  /// Whether the last such answer came from a store that was fit to give a backup.
+  [[nodiscard]] bool follows_proof() const { return follows_proof_; }
 
   [[nodiscard]] Version received() const { return received_; }
   /// That wrote it.
@@ -45,6 +48,7 @@ class Subscriber {
   store::Term leader_;
   bool awaits_snapshot_ = false;
   bool is_proven_ = false;
+  bool follows_proof_ = false;
   std::uint64_t fresh_starts_ = 0;
   std::uint64_t pages_taken_ = 0;
   std::map<NodeId, Delta> incomplete_;

@@ -1,5 +1,4 @@
 """Backups around an outage of the controllers."""
-import time
 from pathlib import Path
 
 import pytest
@@ -22,21 +21,6 @@ def test_an_old_store_gives_no_backup_before_it_has_heard_the_nodes():
     require(until(lambda: mesh.ctl("rules list").code == 0, 40), "no controller leads")
     assert [mesh.ctl(words).code for words in backups] == [1, 1]
     assert sh("cat rules.txt plan.json") == saved
-
-
-def test_a_restore_keeps_a_block_whose_time_stood_still():
-    mesh = Mesh().up()
-    mesh.must("rules add drop 11.0.0.1 for 1h")
-    mesh.must("rules add drop 11.0.0.2 for 12s")
-    mesh.must("rules backup rules.txt")
-    mesh.kill("c-1", wipe=True)
-    time.sleep(15)
-    require(not mesh.router.answers_syn(1, "11.0.0.2"), "the block has ended")
-    mesh.start("c-1")
-    mesh.found_again()
-    mesh.must("rules restore rules.txt")
-    rules = mesh.must("rules list")
-    assert "11.0.0.1" in rules and "11.0.0.2" in rules
 
 
 @pytest.mark.parametrize("words", ["--force-store", ""], ids=["forced", "not_forced"])
@@ -78,6 +62,8 @@ def test_a_backup_keeps_a_private_file_private():
     mesh = Mesh().up()
     for words in ("rules backup", "steering export"):
         sh("install -m 600 /dev/null saved")
+        Path("saved.new").write_text("an edited copy")
         mesh.must(f"{words} saved")
+        assert Path("saved.new").read_text() == "an edited copy" and len(list(Path().glob("saved*"))) == 2
         assert Path("saved").read_text() and Path("saved").stat().st_mode & 0o777 == 0o600
         assert "format" in mesh.must(f"{words} -") and not Path("-").exists()

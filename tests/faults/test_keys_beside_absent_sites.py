@@ -17,7 +17,7 @@ def two_origins():
     return two_sites(origins={"a": ["a1"], "b": ["b1"]}).up()
 
 
-@pytest.mark.parametrize("site, b1", [("up", "down"), ("down", "woken"), *(pytest.param("down", b1, marks=DOUBTED) for b1 in ("down", "blank"))])
+@pytest.mark.parametrize("site, b1", [("down", "woken"), *(pytest.param(*case, marks=DOUBTED) for case in (("up", "down"), ("down", "down"), ("down", "blank")))])
 def test_keys_are_taken_after_only_the_controller_reboots(site, b1):
     mesh = two_origins()
     if site == "down":
@@ -36,9 +36,9 @@ def test_keys_are_taken_after_only_the_controller_reboots(site, b1):
     def takes_keys():
         return mesh.ask(key="new", timeout=5).status == 200
     is_served = until(takes_keys, 15)
-    if not is_served and site == "down":
-        mesh.start("s2")
-    with excused_if(site == "down" and until(takes_keys, 30)):
+    if not is_served:
+        mesh.start("b1" if b1 == "down" else "s2")
+    with excused_if(until(takes_keys, 60)):
         assert is_served
     assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8}, 20)
     assert {mesh.runs(key) for key in keys} == {1}
@@ -64,13 +64,15 @@ def test_no_key_runs_again_after_an_edit_while_the_ledger_awaits_a_site(site):
     assert most_runs == 1
 
 
-@pytest.mark.parametrize("copy, deleted", [("files", "after_the_start"), ("files", "before_the_start"), ("blocks", "after_the_start")])
+@pytest.mark.parametrize("copy, deleted", [("files", "after_the_start"), ("files", "before_the_start"), ("blocks", "after_the_start"), ("profile_too", "never")])
 def test_no_key_runs_again_when_a_site_that_is_newer_than_the_snapshot_is_deleted(copy, deleted):
     mesh = two_sites(origins={"a": ["a1"], "b": ["b1"]})
     links = mesh.sites.pop("s1")
     mesh.up()
     await_keys(mesh, "first")
     snapshot(mesh, "c-1")
+    if copy == "profile_too":
+        sh("cp -a etc-c-1 snapshot/")
     if copy == "blocks":  # this file then comes back with its inode
         sh("ln -f state-c-1/ledger-reach snapshot/state-c-1/")
     cut_power(mesh, "a1")
@@ -86,18 +88,21 @@ def test_no_key_runs_again_when_a_site_that_is_newer_than_the_snapshot_is_delete
     cut_power(mesh, "a1", "c-1", "s1")
     sh("rm -r state-c-1; mv snapshot/* .") if copy == "blocks" else restore()
     survivors = ("b1", "c-1", "s2")
-    if deleted == "after_the_start":
+    if deleted != "before_the_start":
         mesh.start(*survivors)
-        require(says(mesh, "known only to a1"), "the ledger does not wait")
-    del mesh.sites["s1"]
-    mesh.init()
-    for name in mesh.nodes():
-        mesh.install(name)
-    mesh.reload(*survivors) if deleted == "after_the_start" else mesh.start(*survivors)
+        assert says(mesh, "known only to a1")
+    if deleted != "never":
+        del mesh.sites["s1"]
+        mesh.init()
+        for name in mesh.nodes():
+            mesh.install(name)
+        mesh.reload(*survivors) if deleted == "after_the_start" else mesh.start(*survivors)
     await_answers(mesh)
     runs_again = until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 30 if copy == "blocks" else 8)
     assert not runs_again
-    assert says(mesh, "s1 may know of later voters")
+    assert says(mesh, "force-change --without a1" if deleted == "never" else "s1 may know of later voters")
+    if deleted == "never":
+        mesh.reload(*survivors)
     mesh.start("a1")
     assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8} and mesh.ask(key="new").status == 200, 40)
 

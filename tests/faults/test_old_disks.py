@@ -153,6 +153,45 @@ def test_a_lone_gateway_waits_for_the_site_that_alone_knows_its_last_keys(is_old
     assert says(mesh, OLD_DISK) if is_old else until(lambda: mesh.ask(key="new").status == 200, 20)
 
 
+@pytest.mark.parametrize("fate", ["deleted", "blank"])
+def test_a_lone_gateway_goes_on_waiting_for_a_site_that_is_deleted_or_blank(fate):
+    mesh = two_sites().up()
+    pay_new(mesh, "early")
+    require(until(lambda: all(Path(f"state-{name}/ledger-reach").exists() for name in ("c-1", "s1", "s2")), 30), "no keeper knows it")
+    cut_power(mesh, "a1", "s1")
+    if fate == "blank":
+        sh("rm -r state-s1")
+    else:
+        del mesh.sites["s1"]
+        mesh.init()
+        mesh.install("a1")
+        mesh.reload("c-1", "s2")
+    mesh.start("a1", *["s1"] * (fate == "blank"))
+    assert says(mesh, "the lost disk of s1" if fate == "blank" else "a deleted site")
+    mesh.must("ledger force-change")
+    assert until(lambda: mesh.ask(key="new", timeout=10).status == 200, 60)
+
+
+def test_gateways_that_lose_their_last_seconds_are_known():
+    mesh, gateways = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}).up(), ("a1", "b1", "c1")
+    pay_new(mesh, "early")
+    for name in gateways:
+        mesh.signal_all(name, signal.SIGSTOP)
+    snapshot(mesh, *gateways)
+    for name in gateways:
+        mesh.signal_all(name, signal.SIGCONT)
+    keys = []
+    while len(keys) < 40:  # for two seconds at least
+        keys.append(f"pay-{len(keys)}")
+        require(until(lambda: mesh.ask(key=keys[-1], timeout=30).status == 200, 60), "a payment failed")
+        time.sleep(0.05)
+    cut_power(mesh, *gateways)
+    restore()
+    mesh.start(*gateways)
+    assert says(mesh, OLD_DISK)
+    assert_none_runs_again(mesh, keys)
+
+
 def test_force_ends_the_wait_for_a_site_that_never_returns():
     mesh = two_sites().up()
     pay_new(mesh, "pay")

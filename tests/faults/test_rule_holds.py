@@ -6,7 +6,6 @@ import pytest
 
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.open_bug import excused_if
 from rig.shell import paced, require, sh, until
 
 
@@ -39,8 +38,7 @@ def test_a_forced_store_gives_no_backup_on_the_word_of_a_gateway_that_was_away()
     assert "11.0.0.9" in mesh.must("rules list")
 
 
-@pytest.mark.parametrize("site", ["keeps_its_disk", pytest.param("only_an_absent_gateway_knows", marks=pytest.mark.open_bug(
-    "nothing tells this from a power cut, after which one dead gateway must not keep the mesh dark"))])
+@pytest.mark.parametrize("site", ["keeps_its_disk", "only_an_absent_gateway_knows"])
 def test_an_old_disk_gives_no_backup_on_the_word_of_a_gateway_that_was_away(site):
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
     mesh.must("rules add drop 11.0.0.1")
@@ -58,13 +56,14 @@ def test_an_old_disk_gives_no_backup_on_the_word_of_a_gateway_that_was_away(site
     require(until(lambda: mesh.ctl("rules list").code == 0, 40), "no controller leads")
     assert mesh.ctl("rules backup rules.txt").code != 0
     mesh.start("s1")
-    require(until(lambda: mesh.local("s1", "/v1/lease").get("enforced") or "ON HOLD" in mesh.ctl("rules status").text, 40),
-            "the site was not heard")
+    waits = "ON HOLD" if site == "keeps_its_disk" else "the word of a1 that"
+    assert until(lambda: waits in mesh.ctl("rules status").text + mesh.ctl("status").text, 40)
+    time.sleep(2)  # in which it must get no rules
     enforced = mesh.local("s1", "/v1/lease")["enforced"]
     mesh.ctl("rules backup rules.txt")
     mesh.start("a1")
-    with excused_if(until(lambda: "ON HOLD" in mesh.ctl("rules status").text, 30)):
-        assert enforced == 0
+    assert until(lambda: "ON HOLD" in mesh.ctl("rules status").text, 30)
+    assert enforced == 0
     assert "11.0.0.2" in Path("rules.txt").read_text()
     mesh.must("rules restore rules.txt")
     assert until(lambda: mesh.local("s1", "/v1/lease")["enforced"] > newest, 20)
@@ -74,6 +73,7 @@ def test_a_gateway_refuses_to_restart_until_a_hold_ends():
     mesh = Mesh({"a": ["a1", "a2"]}).up()
     mesh.must("rules backup rules.txt")
     lose_the_store(mesh)
+    assert all("on hold" in mesh.ctl(words).text for words in ("rules list", "rules lists"))
     code, text = mesh.ctl("restart a1")
     assert code != 0 and "hold" in text
     assert tally(paced(4, 5, lambda n: mesh.ask(key=f"pay-{n}", timeout=3))) == {"200": 20}

@@ -103,20 +103,36 @@ TEST(Seats, IgnoreTheOrderOfTheFile) {
   EXPECT_FALSE(placing.step().next);
 }
 
-TEST(Placement, APowerCutStopsKeysOnlyWhileBothAGatewayAndASiteAreAway) {
+TEST(Placement, APowerCutStopsKeysOnlyWhileAGatewayIsAway) {
+  const std::string remedy = "; if they are gone, run `seawall ledger force-change --without g0`";
   for (const int origins : {2, 3}) {
     for (const bool lacks_gateway : {false, true}) {
       Placing placing(origins, 1);
+      const Health away = placing.healths.at({0});
       if (lacks_gateway) placing.healths.erase({0});
       EXPECT_EQ(placing.settle(), "");
       for (const auto& [node, health] : placing.healths) placing.start(node.value);
       ++placing.resumed_ms;
       placing.sites["s1"].reset();
-      EXPECT_EQ(placing.settle(),
-                lacks_gateway ? "some keys may be known only to g0; and s1 may know of later voters" : "");
+      EXPECT_EQ(
+          placing.settle(),
+          lacks_gateway ? "some keys may be known only to g0; and s1 may know of later voters" + remedy : "");
       placing.sites["s1"] = 1;
+      EXPECT_EQ(placing.settle(), lacks_gateway ? "some keys may be known only to g0" + remedy : "");
+      placing.healths.try_emplace({0}, away);
       EXPECT_EQ(placing.settle(), "");
     }
+  }
+}
+
+TEST(Placement, AControllerThatKeepsItsRunOrHasNoSeatAwaitsNoGateway) {
+  for (const int origins : {2, 3}) {
+    Placing placing(origins, 1);
+    placing.healths.erase({0});
+    EXPECT_EQ(placing.settle(), "");
+    if (origins == 3) placing.start(placing.file.controllers[0].id.value);
+    ++placing.resumed_ms;
+    EXPECT_EQ(placing.settle(), "");
   }
 }
 
@@ -152,8 +168,8 @@ TEST(Placement, ASiteThatCameAndWentUnseenIsAwaitedAfterARestart) {
     if (was_seen) placing.settle();
     for (const auto& [node, health] : placing.healths) placing.start(node.value);
     ++placing.resumed_ms;
-    EXPECT_EQ(placing.settle(),
-              was_seen ? "" : "some keys may be known only to g0; and s3 may know of later voters");
+    EXPECT_THAT(placing.settle(),
+                HasSubstr(was_seen ? "only to g0; if" : "only to g0; and s3 may know of later voters"));
   }
 }
 
@@ -275,7 +291,9 @@ TEST(Placement, ARestartedVoterRejoinsOnlyIfTheOriginThatIsAwayWasDroppedFirst) 
     placing.healths.erase({2});
     if (was_dropped) placing.settle();
     placing.start(1);
-    EXPECT_EQ(placing.settle(), was_dropped ? "" : "some keys may be known only to g2");
+    EXPECT_EQ(placing.settle(), was_dropped ? ""
+                                            : "some keys may be known only to g2; if they are gone, run "
+                                              "`seawall ledger force-change --without g2`");
     EXPECT_EQ(placing.ranges_of(1).count(), was_dropped ? kRangeCount : 0);
   }
 }

@@ -48,7 +48,21 @@ class Keepers {
     return restarted.awaited(voter).empty() ? std::optional(end) : std::nullopt;
   }
 
+  /// Whom a restarted voter would still wait for, once it has heard those that are up.
+  std::set<NodeId> awaited(const std::set<NodeId>& deleted = {}) {
+    Receipts::Nodes nodes = nodes_;
+    for (const NodeId site : deleted) nodes.sites.erase(site);
+    Receipts restarted(kSelf, 0, {});
+    restarted.configure(nodes, layout_);
+    Voter::Status voter{.run = kSeatedRun + 100};
+    for (const NodeId keeper : up) voter.kept[keeper] = stored_[keeper];
+    return restarted.awaited(voter);
+  }
+
+  Reach& kept_at(NodeId keeper) { return stored_[keeper]; }
+
   std::set<NodeId> up;
+  size_t reaches = 0;
   std::uint64_t claims = 0;
   std::uint64_t last_counted = 0;
   Receipts receipts{
@@ -64,6 +78,7 @@ class Keepers {
     if (to == kSelf) {
       if (const auto head = take<ReplyHead>(body); head->voter_run != 0) last_counted = head->batch.id;
     } else if (up.contains(to)) {
+      ++reaches;
       stored_[to] = *parse<Reach>(body);
       if (stored_[to].wants_receipt())
         put(on_their_way_.emplace_back(Letter{to}).bytes, stored_[to].serial());
@@ -110,6 +125,52 @@ TEST(Receipts, ARestartHearsOfEveryVoteThatCountedOrWaits) {
     EXPECT_GT(keepers.last_counted, keepers.claims / 2) << "seed " << seed;
   }
   EXPECT_GT(restarts_without_some_keeper, 10'000);
+}
+
+TEST(Receipts, ASiteThatMayHaveGivenTheLastIsAwaitedThoughDeletedOrBlank) {
+  Keepers keepers({{{1}}, {{4}, {5}}}, term_of(2, {0}, 1));
+  keepers.claim();
+  EXPECT_EQ(keepers.awaited(), std::set<NodeId>());
+  const std::set<NodeId> site{{4}};
+  keepers.kept_at({4}).set_is_restored(true);
+  EXPECT_EQ(keepers.awaited(), site);
+  keepers.kept_at({4}).Clear();
+  EXPECT_EQ(keepers.awaited(), site);
+  keepers.up.erase({4});
+  EXPECT_EQ(keepers.awaited(site), site);
+}
+
+TEST(Receipts, ASiteThatHadGoneIsAwaitedOnlyIfAnotherKeeperHasRestarted) {
+  for (const Term& term : {term_of(2, {0}, 1), term_of(2, {0, 2, 3})}) {
+    for (const NodeId restarted : {NodeId{1}, NodeId{5}}) {
+      Keepers keepers({{{1}}, {{4}, {5}}}, term);
+      keepers.up.erase({4});
+      keepers.tick();
+      keepers.claim();
+      keepers.tick();
+      EXPECT_EQ(keepers.awaited(), std::set<NodeId>());
+      keepers.kept_at(restarted).set_is_from_disk(true);
+      EXPECT_EQ(keepers.awaited(), (std::set<NodeId>{{4}}));
+    }
+  }
+}
+
+TEST(Receipts, OneOfManyVotersTellsTheControllersAndOneSiteAtOnce) {
+  Receipts::Nodes nodes{{{1}}};
+  for (std::uint32_t site = 10; site < 70; ++site) nodes.sites.insert({site});
+  Keepers keepers(nodes, term_of(2, {0, 2, 3}));
+  keepers.claim();
+  keepers.tick();
+  for (int claim = 0; claim < 100; ++claim) {
+    keepers.reaches = 0;
+    keepers.claim();
+    EXPECT_EQ(keepers.reaches, 2);
+    EXPECT_EQ(keepers.kept_at({1}).end(), keepers.claims);
+    EXPECT_EQ(keepers.end_by(nodes.sites), std::nullopt);
+  }
+  for (const NodeId site : nodes.sites) EXPECT_GT(keepers.kept_at(site).end(), keepers.claims - 60);
+  for (int tick = 0; tick < 60; ++tick) keepers.tick();
+  for (const NodeId site : nodes.sites) EXPECT_EQ(keepers.kept_at(site).end(), keepers.claims);
 }
 
 }  // namespace

@@ -109,6 +109,46 @@ TEST_F(LostStoreTest, RunningSitesClearAWholeStoreWithoutTheGateways) {
   EXPECT_EQ(mesh.announcing(), 4);
 }
 
+TEST_F(LostStoreTest, OneSitesWordHoldsAStoreThatWentBackWithTheGateways) {
+  mesh.kill("gateway");
+  write();
+  for (const char* site : {"site-1", "site-2", "site-3"}) mesh.kill(site);
+  lose_store();
+  mesh.start("controller");
+  mesh.start("gateway");
+  mesh.run_for(6s);
+  EXPECT_TRUE(mesh.leader()->is_on_hold());
+}
+
+TEST_F(LostStoreTest, AfterTheGatewaysHaveRestartedABackupAwaitsEveryNode) {
+  for (const char* last : {"gateway-2", "site-3"}) {
+    for (const char* nodes : {"controller", "gateway", last}) mesh.kill(nodes);
+    mesh.run_for(3s);
+    mesh.revive();
+    mesh.kill(last);
+    // What they have from the first of these stores proves nothing to the second.
+    for (int start = 0; start < 2; ++start) {
+      mesh.replace_store(mesh.quorum.entries);
+      mesh.start("controller");
+      mesh.run_for(6s);
+      EXPECT_GE(mesh.announcing(), 3) << last;
+      EXPECT_FALSE(mesh.leader()->is_proven()) << last;
+    }
+    mesh.start(last);
+    mesh.run_for(3s);
+    EXPECT_TRUE(mesh.leader()->is_proven()) << last;
+  }
+}
+
+TEST_F(LostStoreTest, NodesThatNeverStoppedSpeakForTheAbsent) {
+  mesh.kill("gateway-2");
+  mesh.kill("site-3");
+  lose_store();
+  mesh.start("controller");
+  mesh.run_for(6s);
+  EXPECT_TRUE(mesh.leader()->is_proven());
+}
+
 TEST_F(LostStoreTest, ALogOnHoldIsCompacted) {
   write();
   lose_store();

@@ -177,6 +177,13 @@ void Simulation::set_roster(const std::vector<std::string>& gateways) {
   for (auto& [name, controller] : controllers_) controller.logic->configure(setup_);
 }
 
+void Simulation::hide_site(const std::string& controller, const std::string& site, bool is_deleted) {
+  Setup setup = setup_;
+  std::erase(setup.sites, config::node_id(site));
+  setup.deleted_sites += is_deleted ? 1 : 0;
+  controllers_.at(controller).logic->configure(setup);
+}
+
 void Simulation::set_capacity(rules::Capacity capacity) {
   setup_.settings.capacity = capacity;
   for (auto& [name, controller] : controllers_) controller.logic->configure(setup_);

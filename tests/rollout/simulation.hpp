@@ -48,6 +48,8 @@ class Simulation {
   /// The controllers' store starts again from a disk with these entries.
   void replace_store(std::map<std::string, std::string> entries);
   void set_roster(const std::vector<std::string>& gateways);
+  /// As if that controller alone had a mesh.toml without the site.
+  void hide_site(const std::string& controller, const std::string& site, bool is_deleted);
   /// At the controllers.
   void set_capacity(rules::Capacity capacity);
 

@@ -80,6 +80,7 @@ TEST_F(BookTest, ARuleLastsItsLifetimeUnlessRenewed) {
 TEST_F(BookTest, NothingBlocksAProtectedPrefix) {
   change("feed", "10.0.0.0/8\n10.1.2.3\ncount 10.1.2.4");
   const Edited protecting = change("protected", "allow 10.1.2.0/24");
+  const Version protected_in = world.version;
   EXPECT_THAT(lines(protecting.applied.served), ElementsAre("allow 10.1.2.0/24", "remove 10.1.2.3/32"));
   EXPECT_EQ(change("feed", "10.1.2.5\nlimit 1 10.1.2.0/24 flags syn\n10.1.2.0/23").left_out, 2);
   EXPECT_THAT(
@@ -88,7 +89,8 @@ TEST_F(BookTest, NothingBlocksAProtectedPrefix) {
       Optional(HasSubstr("inside 10.1.2.0/24")));
   EXPECT_THROW(change("protected", "drop 10.9.9.9"), InputError);
 
-  const Edited undone = write({Edit::Kind::undo, "", read_all(protecting.applied.undo.pages)});
+  const Edited undone = write(
+      {.kind = Edit::Kind::undo, .records = read_all(protecting.applied.undo.pages), .undone = protected_in});
   EXPECT_THAT(lines(undone.applied.served),
               testing::UnorderedElementsAre("remove 10.1.2.0/24", "limit 1 10.1.2.0/24 flags syn",
                                             "drop 10.1.2.3/32", "drop 10.1.2.5/32"));
@@ -169,7 +171,7 @@ TEST_F(BookTest, AnUndoLeavesLaterChangesAlone) {
         .kind = Edit::Kind::undo, .records = read_all(edited.applied.undo.pages), .undone = world.version};
   };
   change("a", "allow 10.0.0.1\nallow 10.0.0.2\nallow 10.0.0.3\nallow 10.0.0.4");
-  const Edit first = undo_of(
+  Edit first = undo_of(
       change("a", "10.0.0.1\nremove 10.0.0.2\n10.0.0.3\n10.0.0.4 for 5s\nlimit 9 10.0.0.5\n10.0.0.6"));
   const Edit second = undo_of(change("a", "remove 10.0.0.1\n10.0.0.2\nlimit 8 10.0.0.5"));
   expire_at(10);
@@ -181,11 +183,17 @@ TEST_F(BookTest, AnUndoLeavesLaterChangesAlone) {
               ElementsAre("allow 10.0.0.3/32", "allow 10.0.0.4/32", "remove 10.0.0.6/32"));
 
   EXPECT_EQ(write(second).kept, 0);
+  first.later_undos = {world.version};
   EXPECT_EQ(write(first).kept, 0) << "what an undo has put back is no later change";
 
   const Edit overtaken = undo_of(change("a", "limit 9 10.0.0.7"));
   change("a", "10.0.0.7");
   EXPECT_THAT(write(overtaken).refusal, Optional(HasSubstr("later writes")));
+
+  const Edit added_again = undo_of(change("a", "10.0.0.8"));
+  change("a", "remove 10.0.0.8");
+  change("a", "10.0.0.8");
+  EXPECT_THAT(write(added_again).refusal, Optional(HasSubstr("later writes")));
 }
 
 TEST_F(BookTest, AnUndoWithoutFingerprintsBringsBackNoRuleThatWasRemovedLater) {
@@ -209,6 +217,31 @@ TEST_F(BookTest, AnUndoWithoutFingerprintsBringsBackNoRuleThatWasRemovedLater) {
   EXPECT_THAT(lines(undone.applied.served), ElementsAre("allow 10.0.0.2/32"));
   EXPECT_THAT(write(overtaken).refusal, Optional(HasSubstr("removed later")));
   EXPECT_THAT(lines(write(untouched).applied.served), ElementsAre("allow 10.0.0.5/32", "allow 10.0.0.6/32"));
+}
+
+TEST_F(BookTest, ARemovalFromTheWrongListIsRefusedWhole) {
+  change("fraud", "10.0.0.1\ndrop requests path /a");
+  change("manual", "10.0.0.2");
+  const auto remove = [&](std::string_view text) {
+    return write({.list = "manual", .records = parse_changes(text), .refuse_other_lists = true});
+  };
+  EXPECT_THROW(remove("remove 10.0.0.2\nremove 10.0.0.1"), InputError);
+  EXPECT_THROW(remove("remove requests path /a"), InputError);
+  EXPECT_EQ(remove("remove 10.0.0.2\nremove 10.0.0.3").applied.tally.removed, 1);
+}
+
+TEST_F(BookTest, WhileTheClientsAreUnknownOnlyAFewHostsMayBeCutOff) {
+  change("a", "allow 10.9.0.0/16");
+  const auto is_early = [&](std::string_view text, bool force = false) {
+    return write({.list = "a", .records = parse_changes(text), .force = force, .knows_clients = false})
+        .is_early;
+  };
+  for (const char* wide :
+       {"10.0.0.0/24", "limit 1 10.0.0.0/24", "1.0.0.1\n1.0.0.2\n1.0.0.3\n1.0.0.4", "remove 10.9.0.0/16"})
+    EXPECT_TRUE(is_early(wide)) << wide;
+  for (const char* harmless : {"10.0.0.1", "allow 10.1.0.0/16", "count 10.2.0.0/16", "drop requests path /a"})
+    EXPECT_FALSE(is_early(harmless)) << harmless;
+  EXPECT_FALSE(is_early("10.0.0.0/24", true));
 }
 
 TEST_F(BookTest, ABackupOfTheLongestLifetimeCanBeRead) {

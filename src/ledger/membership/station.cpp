@@ -225,6 +225,7 @@ void Station::report(Instant now) {
   // Like one that is stopping, a slow voter is seated only where there is no majority without it.
   Health fields = health_of(voter, wish_, is_stopping_ || disk_.is_slow(now));
   for (const NodeId keeper : receipts_.awaited(voter)) {
+    if (voter.kept.contains(keeper) && receipts_.is_forgotten(voter)) continue;
     const config::Member* member = node_.config().find_member(keeper);
     const std::string name = member != nullptr ? member->name : "a deleted site";
     fields.add_awaited_keepers(voter.kept.contains(keeper) ? "the lost disk of " + name : name);

@@ -118,7 +118,11 @@ std::string Routes::unheard() const {
 
 std::string Routes::doubt() const {
   if (leader()->is_on_hold()) return "the rules are on hold: sites enforce rules that the store has lost";
-  return leader()->is_checked() ? "" : "the store may have lost rules: it has yet to hear from " + unheard();
+  if (leader()->is_checked()) return "";
+  return fmt::format(
+      "the store may have lost rules until it has heard from {}; if they are gone, run `seawall rules "
+      "resume`",
+      unheard());
 }
 
 std::optional<http::Response> Routes::refuse_copy() const {
@@ -134,9 +138,9 @@ std::optional<http::Response> Routes::refuse_copy() const {
 std::optional<http::Response> Routes::refuse_backup() const {
   if (auto refusal = refuse_copy()) return refusal;
   if (leader()->is_proven()) return std::nullopt;
-  return http::Response::error(503,
-                               "a gateway or site that is down may know of rules that the store lacks; start "
-                               "it, or run `seawall rules resume`");
+  return http::Response::error(503, fmt::format("a gateway or site that is down may know of rules that the "
+                                                "store lacks; start {}, or run `seawall rules resume`",
+                                                unheard()));
 }
 
 http::Json summarise(const Leader& leader) {
