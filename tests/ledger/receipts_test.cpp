@@ -130,6 +130,7 @@ TEST(Receipts, ARestartHearsOfEveryVoteThatCountedOrWaits) {
 TEST(Receipts, ASiteThatMayHaveGivenTheLastIsAwaitedThoughDeletedOrBlank) {
   Keepers keepers({{{1}}, {{4}, {5}}}, term_of(2, {0}, 1));
   keepers.claim();
+  keepers.tick();
   EXPECT_EQ(keepers.awaited(), std::set<NodeId>());
   const std::set<NodeId> site{{4}};
   keepers.kept_at({4}).set_is_restored(true);

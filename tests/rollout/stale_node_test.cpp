@@ -11,7 +11,11 @@ class StaleNodeTest : public testing::Test {
   void change(const std::string& list, std::string_view text) {
     mesh.leader()->submit(automatic_write("test", "", {.list = list, .records = rules::parse_changes(text)}),
                           [](const Verdict&) {});
-    mesh.run_for(3s);
+    mesh.run_for(5s);
+  }
+
+  void leave_gateway_to_the_sites() {
+    for (const char* other : {"controller", "gateway-1", "gateway-2"}) mesh.partition("gateway-0", other);
   }
 
   Simulation mesh;
@@ -19,7 +23,7 @@ class StaleNodeTest : public testing::Test {
 };
 
 TEST_F(StaleNodeTest, AGatewayKeepsRelayedRulesWhenTheSitesLoseTheirLeases) {
-  mesh.partition("gateway-0", "controller");
+  leave_gateway_to_the_sites();
   change("a", "drop requests path /refund");
   const auto relayed = gateway.interim_rules();
   ASSERT_TRUE(relayed && relayed->size() == 1);
@@ -39,7 +43,7 @@ TEST_F(StaleNodeTest, SitesTellAGatewayWhoIsNoLongerProtectedButAddNobody) {
   };
   change("protected", "allow 10.1.0.0/16\nallow 10.2.0.0/16");
   ASSERT_TRUE(spares("10.1.0.1"));
-  mesh.partition("gateway-0", "controller");
+  leave_gateway_to_the_sites();
   change("protected", "remove 10.1.0.0/16\nallow 10.1.1.0/24\nallow 10.3.0.0/16");
   EXPECT_FALSE(spares("10.1.0.1") || spares("10.3.0.1"));
   EXPECT_TRUE(spares("10.1.1.1") && spares("10.2.0.1"));
