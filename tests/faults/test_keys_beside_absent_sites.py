@@ -103,6 +103,7 @@ def test_no_key_runs_again_when_a_site_that_is_newer_than_the_snapshot_is_delete
     assert says(mesh, "force-change --without a1" if deleted == "never" else "s1 may know of later voters")
     if deleted == "never":
         mesh.reload(*survivors)
+        mesh.start("s1")
     mesh.start("a1")
     assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8} and mesh.ask(key="new").status == 200, 40)
 
@@ -161,7 +162,7 @@ def test_a_gateway_that_never_stopped_does_not_vouch_for_a_controller_on_a_snaps
     if a1 == "blank":
         sh("rm -r state-a1")
         mesh.start("a1")
-        assert says(mesh, "store may be an old copy")
+        assert says(mesh, "may be an old copy until it has heard from s1")
         cut_power(mesh, "a1")
         mesh.start("a1")
     assert not until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 8)
