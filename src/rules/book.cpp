@@ -293,10 +293,11 @@ void Book::check_removals(const Edit& edit) const {
   for (Record record : edit.records) {
     if (!record.remove || table_.find(record)) continue;
     if (!record.request && table_.covering(record.rule.match.source.address()).empty()) continue;
-    for (record.list = {}; record.list.value < names_.size(); ++record.list.value) {
+    for (size_t list = 0; list < names_.size(); ++list) {
+      record.list = {static_cast<std::uint16_t>(list)};
       if (const auto held = table_.find(record)) {
         throw InputError("'{}' is not in '{}', but in: {}; see --list", to_string(*held), edit.list,
-                         names_[record.list.value]);
+                         names_[list]);
       }
     }
   }
