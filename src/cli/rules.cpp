@@ -246,7 +246,9 @@ void add_backup_commands(CLI::App& rules, Context& context) {
       rules.add_subcommand("restore", "Make every list hold what a backup holds, as one new version");
   restoring->callback([&context, options] { restore(context, *options); });
   restoring->add_option("file", options->file, "A file that backup wrote")->type_name("FILE")->required();
-  restoring->add_flag("--force", options->force, "Even if it cuts off many live clients, or has no rules");
+  restoring->add_flag(
+      "--force", options->force,
+      "Even if it cuts off many live clients, has no rules, or lacks some that sites enforce");
   rules
       .add_subcommand("resume",
                       "After a loss of the controllers' store: give the sites the rules that it has now")

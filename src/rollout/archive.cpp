@@ -16,6 +16,8 @@ size_t weight_of(const Delta& delta) {
   return delta.pages.records + 100;
 }
 
+}  // namespace
+
 DeltaPtr fold(const std::vector<DeltaPtr>& deltas) {
   std::vector<const rules::Pages*> layers;
   layers.reserve(deltas.size());
@@ -28,8 +30,6 @@ DeltaPtr fold(const std::vector<DeltaPtr>& deltas) {
     return nullptr;
   }
 }
-
-}  // namespace
 
 void Archive::append(DeltaPtr delta) {
   if (delta->is_snapshot) {
@@ -89,6 +89,13 @@ DeltaPtr Archive::after(Version version) const {
   const bool starts_afresh = version == Version{} && snapshot_->version > version;
   if (starts_afresh || log_.empty() || version.next() < log_.front()->version) return snapshot_;
   return log_[version.next().value - log_.front()->version.value];
+}
+
+std::vector<DeltaPtr> Archive::layers() const {
+  std::vector<DeltaPtr> deltas = {snapshot_};
+  std::ranges::copy_if(log_, std::back_inserter(deltas),
+                       [this](const DeltaPtr& delta) { return delta->version > snapshot_->version; });
+  return deltas;
 }
 
 size_t Archive::bytes() const {

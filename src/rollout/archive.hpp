@@ -8,6 +8,9 @@
 
 namespace seawall::rollout {
 
+/// A snapshot of the last of these layers. Null if they are damaged.
+DeltaPtr fold(const std::vector<DeltaPtr>& deltas);
+
 class Archive {
  public:
   explicit Archive(Background background) : background_(std::move(background)) {}
@@ -24,6 +27,8 @@ class Archive {
   [[nodiscard]] Version newest() const { return log_.empty() ? snapshot_->version : log_.back()->version; }
   /// The next step for a node that has `version`. Null if it lacks nothing.
   [[nodiscard]] DeltaPtr after(Version version) const;
+  /// The snapshot, and the versions after it.
+  [[nodiscard]] std::vector<DeltaPtr> layers() const;
   [[nodiscard]] size_t bytes() const;
 
  private:

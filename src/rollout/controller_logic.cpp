@@ -206,6 +206,10 @@ void ControllerLogic::handle_clients(const mesh::Peer& from, ByteView payload, I
   publish_clients();
 }
 
+bool ControllerLogic::awaits_nodes() const {
+  return now_ < started_ + kTimeToConnect && !claims_.unheard().empty();
+}
+
 bool ControllerLogic::knows_clients() const {
   const bool may_serve = leader_->acknowledged() != Version{} || leader_->is_on_hold();
   const auto is_awaited = [&](NodeId gateway) {

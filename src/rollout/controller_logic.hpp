@@ -35,6 +35,9 @@ class ControllerLogic {
   /// Whether it leads, and has yet to load the rules.
   [[nodiscard]] bool is_loading() const { return term_ && leader() == nullptr; }
   [[nodiscard]] std::vector<NodeId> unheard() const { return claims_.unheard(); }
+  /// Whether it has only just started, and some node may be about to be heard.
+  [[nodiscard]] bool awaits_nodes() const;
+  [[nodiscard]] std::optional<NodeId> newest_copy() const { return claims_.newest_copy(); }
   /// Whether its samples show who is connected, so that a change can be tried on them. It needs a leader.
   [[nodiscard]] bool knows_clients() const;
 

@@ -49,6 +49,8 @@ class GatewayEnd::Shell {
       if (peer.role == Role::controller) send(sample_clients_());
     });
 
+    node.api().add("GET", kServedPath,
+                   [this](const http::Request&, const http::Respond& respond) { tell_rules(respond); });
     node.add_need("the controllers' word on the rules", [this] { return logic_.vouches(); });
     node.add_need("the newest request rules from a controller", [this] { return !logic_.is_behind(); });
     node.add_need("a disk that takes its copy of the rules", [this] {
@@ -91,6 +93,21 @@ class GatewayEnd::Shell {
   std::function<void(ByteView)> on_spending = [](ByteView) {};
 
  private:
+  void tell_rules(const http::Respond& respond) {
+    const auto work = [layers = logic_.archive().layers()] {
+      const DeltaPtr all = fold(layers);
+      if (!all) throw Error("its rules are damaged");
+      wire::Served served;
+      served.mutable_pages()->Assign(all->pages.pages.begin(), all->pages.pages.end());
+      return encode(served);
+    };
+    thread_.run(work, [respond](Outcome<std::string> body) {
+      respond(body.value
+                  ? http::Response{.content_type = "application/octet-stream", .body = std::move(*body.value)}
+                  : http::Response::error(500, body.error));
+    });
+  }
+
   void load_partners() {
     if (!std::filesystem::exists(partners_file_.path())) return;
     auto partners = Partners::from_message(as_bytes(read_file(partners_file_.path())));

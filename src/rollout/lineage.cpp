@@ -134,6 +134,14 @@ Version Claims::highest_at(NodeId node) const {
   return std::max(claim.received.version, claim.once_received.version);
 }
 
+std::optional<NodeId> Claims::newest_copy() const {
+  Version newest{1};
+  for (const auto& [node, claim] : claims_) newest = std::max(newest, highest_at(node));
+  const auto found = std::ranges::find(gateways_, newest,
+                                       [this](NodeId gateway) { return claim_of(gateway).received.version; });
+  return found == gateways_.end() ? std::nullopt : std::optional(*found);
+}
+
 Version Claims::seen() const {
   Version seen = reached_by_majority(sites_, [&](NodeId site) { return highest_at(site); });
   for (const NodeId gateway : gateways_) seen = std::max(seen, highest_at(gateway));

@@ -45,6 +45,8 @@ class Claims {
   /// Whether a gateway has had one, or most sites. One site's word counts only until there is proof, and
   /// once for each start of the store. An empty store in place of another has lost everything.
   [[nodiscard]] bool show_loss(const stored::State& state) const;
+  /// A gateway that still has the last version that any node has had.
+  [[nodiscard]] std::optional<NodeId> newest_copy() const;
   /// The highest number at a gateway, or at most sites.
   [[nodiscard]] Version seen() const;
   [[nodiscard]] Version highest_at(NodeId node) const;

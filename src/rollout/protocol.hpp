@@ -40,6 +40,8 @@ using rules::Version;
 constexpr Duration kLease = 1700ms;
 /// Longer than an election of the controllers.
 constexpr Duration kBridge = 10s;
+/// Where the leader asks a gateway for the rules that its store has lost.
+constexpr const char* kServedPath = "/internal/served-rules";
 /// How often tick() should be called.
 constexpr Duration kTickPeriod = 25ms;
 

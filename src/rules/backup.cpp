@@ -111,6 +111,30 @@ Edit read_backup(std::string_view file, std::time_t unix_time) {
   return edit;
 }
 
+Recovery add_served(Edit& restore, const Pages& served) {
+  const auto key = [](const Record& record) { return std::tie(record.rule.match, record.request); };
+  std::vector<std::reference_wrapper<const Record>> sorted(restore.records.begin(), restore.records.end());
+  std::ranges::sort(sorted, {}, key);
+  const ListId list{
+      static_cast<std::uint16_t>(std::ranges::find(restore.lists, kRecoveredList) - restore.lists.begin())};
+  Recovery recovery;
+  std::vector<Record> kept;
+  PageReader reader(served.pages);
+  while (const Record* record = reader.next()) {
+    const auto alike = std::ranges::equal_range(sorted, key(*record), {}, key);
+    const auto covers = [&](const Record& saved) {
+      return saved.rule == record->rule && (saved.expires == 0 || record->expires != 0);
+    };
+    if (std::ranges::any_of(alike, covers)) continue;
+    if (record->expires == 0) kept.push_back({{.rule = record->rule}, list, 0, {}, record->request});
+    recovery.transient += record->expires != 0 && record->rule.action != Action::allow ? 1 : 0;
+  }
+  recovery.kept = kept.size();
+  if (!kept.empty() && list.value == restore.lists.size()) restore.lists.emplace_back(kRecoveredList);
+  restore.records.insert(restore.records.end(), kept.begin(), kept.end());
+  return recovery;
+}
+
 bool has_foreign_accounts(std::string_view file, std::uint64_t authority) {
   const size_t line = file.find(kAccountsOf);
   return line != std::string_view::npos && !file.substr(line).starts_with(accounts_line(authority));

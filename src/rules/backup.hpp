@@ -22,6 +22,16 @@ bool has_foreign_accounts(std::string_view file, std::uint64_t authority);
 /// The edit that restores it, without the rules that have expired since. Throws InputError for a bad line.
 Edit read_backup(std::string_view file, std::time_t unix_time = 0);
 
+constexpr std::string_view kRecoveredList = "recovered";
+
+struct Recovery {
+  size_t kept = 0;
+  size_t transient = 0;  ///< Their lifetimes are unknown, so they are left out.
+};
+
+/// Adds the rules that the sites were `served` and that a restore lacks to it, in kRecoveredList.
+Recovery add_served(Edit& restore, const Pages& served);
+
 constexpr const char* kCompressedBackupType = "application/zstd";
 /// As zstd, so that one call can carry it.
 std::string compress_backup(std::string_view file);

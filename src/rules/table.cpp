@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "rules/book.hpp"
 #include "rules/reference_matcher.hpp"
 
 namespace seawall::rules {
@@ -81,8 +82,7 @@ void Table::apply_alike(Slots& slots, std::span<const Record>& changes, Writers&
     changes = changes.subspan(1);
   }
   const auto after = strongest(slots, first, protection_);
-  if (before != after)
-    out.served.add(after ? Record{{.rule = *after}, {}, 0, {}, first.request} : removal(first));
+  if (before != after) out.served.add(after.value_or(removal(first)));
 }
 
 void Table::apply_one(Slots& slots, const Record& change, Writers& out) {
@@ -155,12 +155,15 @@ void Table::index(const Record& record, int step) {
   }
 }
 
-std::optional<Rule> Table::strongest(const Slots& slots, const Record& like, const PrefixSet& protection) {
-  std::optional<Rule> best;
+std::optional<Record> Table::strongest(const Slots& slots, const Record& like, const PrefixSet& protection) {
+  std::optional<Record> best;
   for (const Slot& slot : slots) {
     if (slot.conditions != like.rule.match.conditions) continue;
     const Record held = slot.to_record(like.rule.match.source, like.request);
-    if (!is_suspended(held, protection) && (!best || precedes(held.rule, *best))) best = held.rule;
+    if (is_suspended(held, protection)) continue;
+    if (!best || precedes(held.rule, best->rule))
+      best = {{.rule = held.rule}, {}, kTransient, {}, like.request};
+    if (held.rule == best->rule && held.expires == 0 && held.list != kMeshListId) best->expires = 0;
   }
   return best;
 }

@@ -23,11 +23,15 @@ struct Tally {
   size_t unchanged = 0;
 };
 
+/// As the expiry of a served rule: it has one, or it follows mesh.toml.
+constexpr LogTime kTransient = 1;
+
 struct Applied {
   Pages stored;   ///< The changes that did something.
   Pages inverse;  ///< Applying these takes them back.
   Pages undo;     ///< The same, but `since` tells what the change left, for has_changed_since().
-  Pages served;   ///< What changes for a site: the strongest rule of each Match, without list or expiry.
+  Pages served;   ///< What changes for a site: the strongest rule of each Match, without its list. See
+                  ///< kTransient.
   Tally tally;
   std::optional<Prefix> crowded;  ///< One that now has more than kMaxRulesOnOnePrefix.
 };
@@ -77,7 +81,7 @@ class Table {
   using Slots = absl::InlinedVector<Slot, 1>;
   struct Writers;
 
-  static std::optional<Rule> strongest(const Slots& slots, const Record& like, const PrefixSet& protection);
+  static std::optional<Record> strongest(const Slots& slots, const Record& like, const PrefixSet& protection);
   static bool is_crowded(const Slots& slots);
   /// Applies those at the front that differ only in their list, and takes them off.
   void apply_alike(Slots& slots, std::span<const Record>& changes, Writers& out);

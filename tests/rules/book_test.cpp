@@ -70,7 +70,8 @@ TEST_F(BookTest, ARuleLastsItsLifetimeUnlessRenewed) {
   world.now = 100;
   change("a", "10.0.0.1 for 10s\n10.0.0.2 for 10s\n10.0.0.3 for 10s");
   world.now = 105;
-  EXPECT_THAT(served("a", "10.0.0.2 for 10s\n10.0.0.3"), IsEmpty());
+  EXPECT_THAT(served("a", "10.0.0.2 for 10s\n10.0.0.3"), ElementsAre("drop 10.0.0.3/32"))
+      << "no longer transient";
   EXPECT_THAT(expire_at(110), IsEmpty());
   EXPECT_THAT(expire_at(111), ElementsAre("remove 10.0.0.1/32"));
   EXPECT_THAT(expire_at(999), ElementsAre("remove 10.0.0.2/32"));

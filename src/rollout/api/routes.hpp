@@ -52,7 +52,7 @@ class Routes {
   [[nodiscard]] std::string unheard() const;
   /// Why the sites may enforce other rules than the store has. Empty if they do not. It needs a leader.
   [[nodiscard]] std::string doubt() const;
-  [[nodiscard]] const node::Node& node() const { return node_; }
+  [[nodiscard]] node::Node& node() const { return node_; }
   [[nodiscard]] store::Store& store() const { return store_; }
   [[nodiscard]] ControllerLogic& logic() const { return logic_; }
   [[nodiscard]] Leader* leader() const { return logic_.leader(); }

@@ -22,6 +22,9 @@ constexpr std::string_view kDefaultList = "manual";
 /// Begins the summary of an undo.
 constexpr std::string_view kUndo = "undo ";
 constexpr size_t kMaxShownChanges = 100'000;
+constexpr const char* kTooFewHeard = "the store has yet to hear from the sites and gateways";
+constexpr const char* kNoCopy =
+    "no gateway has a copy of the lost rules, so any that are newer than the backup are lifted";
 constexpr const char* kForeignAccounts =
     "the backup was made with other profiles, so its `account` rules match nobody unless you kept "
     "account.key; add them again with the digests that `seawall rules account` now gives";
@@ -183,7 +186,23 @@ void clear(const Call& call) {
   submit(call.leader, std::move(submission), Reply(call));
 }
 
+/// What the sites enforce may be newer than the backup.
+void recover_rules(Edit& restore, const std::optional<rules::Pages>& served,
+                   std::vector<std::string>& warnings) {
+  if (!served) return warnings.push_back(kNoCopy);
+  const auto [kept, transient] = rules::add_served(restore, *served);
+  if (kept > 0) {
+    warnings.push_back(
+        fmt::format("{} rules that the sites enforce are not in the backup, and are kept in the list '{}'",
+                    kept, rules::kRecoveredList));
+  }
+  if (transient > 0)
+    warnings.push_back(fmt::format("{} expiring rules that are not in it are lifted", transient));
+}
+
 void restore(const Routes& routes, const std::shared_ptr<Upload>& upload, const Call& call) {
+  const bool recovers = call.leader.is_on_hold() && !call.parameters.flag("force");
+  if (recovers && routes.logic().awaits_nodes()) return call.respond(Response::error(503, kTooFewHeard));
   const bool is_in_parts = call.parameters.has("offset");
   if (is_in_parts) {
     upload->add(call.request.user + " " + call.parameters.text("id"),
@@ -195,7 +214,8 @@ void restore(const Routes& routes, const std::shared_ptr<Upload>& upload, const 
   }
   const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
-  submission.make_edit = [options = make_edit(call, Edit::Kind::replace_all),
+  const auto served = std::make_shared<std::optional<rules::Pages>>();
+  submission.make_edit = [recovers, served, options = make_edit(call, Edit::Kind::replace_all),
                           body = is_in_parts ? upload->take() : call.request.body,
                           authority = routes.node().authority(), warning = reply.warning,
                           now = std::time(nullptr)] {
@@ -206,10 +226,23 @@ void restore(const Routes& routes, const std::shared_ptr<Upload>& upload, const 
     edit.knows_clients = options.knows_clients;
     if (edit.lists.empty() && !edit.force && file.find(rules::kNoRulesLine) == std::string::npos)
       throw InputError("the backup has no rules; force it to empty every list");
-    if (rules::has_foreign_accounts(file, authority)) *warning = kForeignAccounts;
+    std::vector<std::string> warnings;
+    if (rules::has_foreign_accounts(file, authority)) warnings.emplace_back(kForeignAccounts);
+    if (recovers) recover_rules(edit, *served, warnings);
+    *warning = fmt::to_string(fmt::join(warnings, "; "));
     return edit;
   };
-  submit_old(routes, std::move(submission), reply);
+  const auto gateway = recovers ? routes.logic().newest_copy() : std::nullopt;
+  if (!gateway) return submit_old(routes, std::move(submission), reply);
+  routes.node().call_api(
+      *gateway, {"GET", kServedPath},
+      [&routes, served, reply, submission, term = routes.store().term()](const Response& copy) mutable {
+        if (routes.leader() == nullptr || routes.store().term() != term)
+          return reply.respond(Response::error(503, "the leader changed"));
+        if (const auto all = copy.status == 200 ? decode<wire::Served>(as_bytes(copy.body)) : std::nullopt)
+          served->emplace().pages.assign(all->pages().begin(), all->pages().end());
+        submit_old(routes, std::move(submission), reply);
+      });
 }
 
 /// The call that completes a restore says nothing of the plan, which has its own backup.
