@@ -14,6 +14,12 @@ def mode_of(mesh):
     return mesh.local("c-1").get("steering", {}).get("mode")
 
 
+def proven_version_at(site):
+    file = Path(f"state-{site}/rules-version")
+    require(until(lambda: file.exists() and "unproven" not in file.read_text(), 30), "the site noted no version")
+    return file.read_text()
+
+
 @pytest.mark.parametrize("store", ["kept", "lost"])
 def test_the_file_sets_the_steering_mode_if_no_command_ever_did(store):
     mesh = Mesh().up()
@@ -52,23 +58,25 @@ def test_an_old_store_spares_the_saved_plan_if_a_site_knows_of_a_later_mode(s2):
 
 @pytest.mark.parametrize("controller", ["stays", "restarts", "goes_back_again"])
 def test_a_blank_site_never_vouches_for_the_old_store_that_filled_it(controller):
-    mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
+    mesh = two_sites(origins={"a": ["a1"], "b": ["b1"]}).up()
     mesh.must("rules add drop 11.0.0.1")
+    old_version = proven_version_at("s2")
     mesh.kill("b1", "c-1")
     sh("cp -a state-c-1 old")
     mesh.start("c-1")
     require(until(lambda: mesh.ctl("rules add drop 11.0.0.2").code == 0, 60), "no rule is acknowledged")
     mesh.must("rules backup rules.txt")
-    mesh.kill("a1")
+    mesh.kill("a1", "s2")
     mesh.kill("c-1", "s1", wipe=True)
     sh("cp -a old older; mv old state-c-1")
-    mesh.start("c-1", "b1", "s1")
+    Path("state-s2/rules-version").write_text(old_version)
+    mesh.start("c-1", "b1", "s1", "s2")
     require(until(lambda: mesh.local("s1", "/v1/lease").get("enforced"), 40), "the site got no rules")
     if controller == "restarts":
         mesh.restart("c-1")
     if controller == "goes_back_again":
         require(until(Path("state-s1/rules-version").exists, 10), "the site noted no version")
-        mesh.kill("c-1", "s1", "b1")
+        mesh.kill("c-1", "s1", "s2", "b1")
         sh("rm -r state-c-1; mv older state-c-1")
         mesh.start("c-1", "b1", "s1")
         require(until(lambda: mesh.ctl("rules list").code == 0, 40), "no controller leads")
@@ -80,11 +88,14 @@ def test_a_blank_site_never_vouches_for_the_old_store_that_filled_it(controller)
 def test_nodes_that_a_good_store_filled_vouch_for_it_after_a_power_cut():
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
     mesh.must("rules add drop 11.0.0.1")
-    time.sleep(3)  # for the site to note the version
+    proven_version_at("s1")
+    time.sleep(3)  # for the site to store its orders
     mesh.kill(*mesh.nodes())
     mesh.start("c-1", "b1", "s1")
-    for words in ("rules backup rules.txt", "steering export plan.json"):
-        assert until(lambda: mesh.ctl(words).code == 0, 40)
+    assert until(lambda: mesh.ctl("steering export plan.json").code == 0, 40)
+    assert until(lambda: "start a1," in mesh.ctl("rules backup rules.txt").text, 40)
+    mesh.start("a1")
+    assert until(lambda: mesh.ctl("rules backup rules.txt").code == 0, 40)
 
 
 def test_a_recovered_mesh_still_exports_after_its_controller_restarts():

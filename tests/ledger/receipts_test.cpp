@@ -54,6 +54,7 @@ class Keepers {
     for (const NodeId site : deleted) nodes.sites.erase(site);
     Receipts restarted(kSelf, 0, {});
     restarted.configure(nodes, layout_);
+    restarted.expect_reach();
     Voter::Status voter{.run = kSeatedRun + 100};
     for (const NodeId keeper : up) voter.kept[keeper] = stored_[keeper];
     return restarted.awaited(voter);

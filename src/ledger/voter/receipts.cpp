@@ -207,9 +207,13 @@ std::set<NodeId> Receipts::awaited(const Voter::Status& voter) const {
   }
   std::set<NodeId> awaited = named;
   if (are_needed_ && !can_controllers_confirm()) awaited.insert(sites_.begin(), sites_.end());
-  if (2 * std::ranges::count_if(nodes_.controllers, is_current) <= std::ssize(nodes_.controllers) ||
-      std::ranges::any_of(awaited, [&](NodeId site) { return is_heard(site) && !is_current(site); }))
-    awaited.insert(keepers_.begin(), keepers_.end());
+  const auto most_controllers = [this](const auto& is_meant) {
+    return 2 * std::ranges::count_if(nodes_.controllers, is_meant) > std::ssize(nodes_.controllers);
+  };
+  const bool rests_on_disks = !most_controllers(is_current) ||
+      std::ranges::any_of(awaited, [&](NodeId site) { return is_heard(site) && !is_current(site); });
+  if (expects_reach_ && rests_on_disks) awaited.insert(keepers_.begin(), keepers_.end());
+  if (!most_controllers(is_heard)) awaited.insert(nodes_.controllers.begin(), nodes_.controllers.end());
   std::erase_if(awaited, [&](NodeId keeper) {
     return is_heard(keeper) && (!are_needed_ || !named.contains(keeper) || remembers(voter.kept.at(keeper)));
   });
