@@ -379,7 +379,8 @@ TEST(Ledger, DeletingOriginsFromTheFileForgetsNoKey) {
                 fs::copy_options::overwrite_existing);
   mesh.start(0);
   mesh.await_overview([](const http::Json& ledger) {
-    return ledger.value("change_held_back", "").starts_with("some keys may be known only to gateway-1 and gateway-2; if");
+    return ledger.value("change_held_back", "")
+        .starts_with("some keys may be known only to gateway-1 and gateway-2; if");
   });
   EXPECT_EQ(mesh.claim_once(0, mesh.payment("k")).verdict, Verdict::unavailable);
 

@@ -210,8 +210,9 @@ std::set<NodeId> Receipts::awaited(const Voter::Status& voter) const {
   const auto most_controllers = [this](const auto& is_meant) {
     return 2 * std::ranges::count_if(nodes_.controllers, is_meant) > std::ssize(nodes_.controllers);
   };
-  const bool rests_on_disks = !most_controllers(is_current) ||
-      std::ranges::any_of(awaited, [&](NodeId site) { return is_heard(site) && !is_current(site); });
+  const bool rests_on_disks = !most_controllers(is_current) || std::ranges::any_of(awaited, [&](NodeId site) {
+    return is_heard(site) && !is_current(site);
+  });
   if (expects_reach_ && rests_on_disks) awaited.insert(keepers_.begin(), keepers_.end());
   if (!most_controllers(is_heard)) awaited.insert(nodes_.controllers.begin(), nodes_.controllers.end());
   std::erase_if(awaited, [&](NodeId keeper) {
