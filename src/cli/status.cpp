@@ -6,6 +6,7 @@
 #include "cli/certificates.hpp"
 #include "cli/clients.hpp"
 #include "cli/commands.hpp"
+#include "cli/silent_gateways.hpp"
 #include "controller/report_field.hpp"
 #include "controller/verdict.hpp"
 
@@ -162,7 +163,8 @@ void print_mesh(const Json& mesh) {
   print_tables({sites, gateways, controllers, Table{Row{rules}},
                 describe_differences(mesh, "config", "CONFIG"),
                 describe_differences(mesh, "knock_key_tag", "KNOCK KEY"), describe_certificates(mesh),
-                describe_futile_retries(mesh), describe_slow_confirmations(mesh), obstacles});
+                describe_futile_retries(mesh), describe_silent_gateways(mesh),
+                describe_slow_confirmations(mesh), obstacles});
 }
 
 Json wait_until_ready(Context& context, Duration limit) {
