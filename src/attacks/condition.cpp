@@ -54,6 +54,8 @@ std::vector<std::string> harm_in(const Sample& sample, const History& history) {
       harm.push_back(fmt::format("{:.0f} requests unanswered for over 5 s by {}", std::ceil(count), name));
   }
   note(sample.late_share, 1, "requests delayed by full links");
+  // A full link is the likeliest cause, but steering knows only of those that it was told of.
+  if (sample.late_share <= kNotableShare) note(sample.lost_share, 1, "clients' packets lost on their way");
   if (harm.empty() && sample.all_services()[Served::answered] == 0 && !sample.shows(Kind::flood) &&
       !sample.shows(Kind::bots)) {
     if (const auto dead_end = dead_end_in(sample)) harm.push_back(*dead_end);

@@ -85,6 +85,8 @@ Meter::Figures Meter::read(config::Role role, const Json& status) {
                                   number(status, "/flows/handshakes/refused") + never_spoke},
               {"unused", number(status, "/proxy/unused_connections") + never_spoke},
               {"failed_handshakes", number(status, "/proxy/failed_handshakes")},
+              {"losses", number(status, "/flows/losses")},
+              {"packets", number(status, "/flows/packets/in")},
               {"bans", number(status, "/proxy/bans")}};
     for (const Json& certificate : part(status, "/certificates")) {
       figures.has_bad_certificate |= number(certificate, "/expires_unix_s") < std::time(nullptr) ||
@@ -125,6 +127,24 @@ void Meter::on_status(config::NodeId node, config::Role role, const Json& status
   nodes_.erase(node);
 }
 
+// The internet always loses a little, one client can lose much, and a site's death loses a lot at once.
+double Meter::lasting_loss(double losses, double packets) {
+  constexpr size_t kSamples = 12;
+  constexpr int kLeastLossySamples = 8;
+  constexpr double kLeastShare = 0.05;
+  losses_and_packets_.emplace_back(losses, packets);
+  if (losses_and_packets_.size() > kSamples) losses_and_packets_.pop_front();
+  double lost = 0;
+  double all = 0;
+  int lossy_samples = 0;
+  for (const auto& [its_losses, its_packets] : losses_and_packets_) {
+    lost += its_losses;
+    all += its_losses + its_packets;
+    lossy_samples += its_losses > kLeastShare * (its_losses + its_packets) ? 1 : 0;
+  }
+  return lossy_samples >= kLeastLossySamples && lost >= 2 * kSamples ? lost / all : 0;
+}
+
 Sample Meter::sample(Instant now) {
   std::erase_if(nodes_, [&](const auto& node) { return now - node.second.heard > 1min; });
   Sample sample;
@@ -150,6 +170,7 @@ Sample Meter::sample(Instant now) {
   if (!has_routes) late_share = 0;
   sample.failed_handshakes = rates["failed_handshakes"];
   sample.late_share = late_share;
+  sample.lost_share = lasting_loss(rates["losses"], rates["packets"]);
   sample.clean_packets = rates["filter.established"] + rates["filter.handshake"];
   sample.connections = rates["connections"];
   sample.bans = rates["bans"];

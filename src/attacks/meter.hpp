@@ -33,7 +33,10 @@ class Meter {
 
   static Figures read(config::Role role, const Json& status);
 
+  double lasting_loss(double losses, double packets);
+
   std::map<config::NodeId, Node> nodes_;
+  std::deque<std::pair<double, double>> losses_and_packets_;
   std::deque<double> late_shares_;
 };
 

@@ -72,9 +72,10 @@ void from_json(const Json& json, Experience& experience) {
 }
 
 void Sample::add(const Sample& more, double factor) {
-  for (const auto rate : {&Sample::machines, &Sample::offered_bits, &Sample::offered_packets,
-                          &Sample::clean_packets, &Sample::connections, &Sample::refused_connections,
-                          &Sample::failed_handshakes, &Sample::rejected, &Sample::bans, &Sample::late_share})
+  for (const auto rate :
+       {&Sample::machines, &Sample::offered_bits, &Sample::offered_packets, &Sample::clean_packets,
+        &Sample::connections, &Sample::refused_connections, &Sample::failed_handshakes, &Sample::rejected,
+        &Sample::bans, &Sample::late_share, &Sample::lost_share})
     this->*rate += factor * more.*rate;
   add_rates(unanswered, more.unanswered, factor);
   for (const auto signs : {&Sample::flood, &Sample::bots}) {

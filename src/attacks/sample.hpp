@@ -55,6 +55,8 @@ struct Sample {
   double bans = 0;
   Rates unanswered;       ///< No rates: by service, the requests that applications have had for over 5 s.
   double late_share = 0;  ///< Steering's estimate of what full links do, which no gateway can see.
+  double lost_share =
+      0;  ///< Of clients' packets, by what gateways miss. Zero unless it is heavy and has lasted.
   Signs flood;
   Signs bots;
   std::map<std::string, Experience> services;

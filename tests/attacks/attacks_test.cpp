@@ -52,6 +52,7 @@ struct Load {
   double bot_requests = 0;
   double idle_connections = 0;
   double late_share = 0;
+  double lost_share = 0.01;
 };
 
 class Attacks : public testing::Test {
@@ -78,6 +79,8 @@ class Attacks : public testing::Test {
            {"packets_per_s", load.forged_syns / 10},
            {"verdict", "syn_answered"}}};
       add(gateway, "/flows/handshakes/adopted", opened);
+      add(gateway, "/flows/packets/in", 5 * load.requests * (1 - load.lost_share));
+      add(gateway, "/flows/losses", 5 * load.requests * load.lost_share);
       add(gateway, "/proxy/unused_connections", load.idle_connections);
       add(gateway, "/proxy/services/pay/requests/0", load.requests);
       add(gateway, "/proxy/services/pay/requests/1", load.refused);
@@ -122,6 +125,16 @@ class Attacks : public testing::Test {
   MemoryStore store;
   std::optional<Archive> archive;
 };
+
+TEST_F(Attacks, HeavyLossIsATroubleOnlyWhileItLasts) {
+  play(20);
+  play(6, {.lost_share = 0.9});
+  EXPECT_THAT(troubles(), IsEmpty());
+  play(20, {.lost_share = 0.2});
+  EXPECT_THAT(troubles(), ElementsAre("20% of clients' packets lost on their way"));
+  play(10);
+  EXPECT_THAT(troubles(), IsEmpty());
+}
 
 TEST_F(Attacks, ASynFloodAndThenBotsGiveTwoReports) {
   play(10);

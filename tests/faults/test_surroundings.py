@@ -1,8 +1,12 @@
 """Nodes among other routing daemons, NATs and routers that are replaced."""
+import json
 import socket
+
+import pytest
 
 from rig.mesh import Mesh
 from rig.network import add_host, link
+from rig.open_bug import excused_if
 from rig.shell import inside, require, sh, until
 
 
@@ -68,3 +72,17 @@ def test_a_block_of_the_backhauls_range_singles_out_no_node():
     mesh.must("rules add drop 10.0.0.0/8")
     require(until(lambda: not mesh.router.answers_syn(1, "10.0.0.251"), 30), "the rule does not apply")
     assert until(lambda: not any(mesh.router.answers_syn(1, mesh.address[name]) for name in ("a1", "c-1", "s1")), 30)
+
+
+@pytest.mark.open_bug("all lanes between two nodes share one pair of ports")
+def test_a_site_spreads_a_gateways_shards_over_several_flows():
+    Mesh.shards = 4
+    mesh = Mesh().up()
+    sh(f"""echo 'table ip seen {{
+             set ports {{ type inet_service; flags dynamic; }}
+             chain c {{ type filter hook input priority 0; ip saddr {mesh.address['s1']} udp dport 7400 add @ports {{ udp sport }}; }}
+           }}' | nft -f -""", "a1")
+    require(all(mesh.ask(timeout=30).status == 200 for _ in range(20)), "a request failed")
+    ports = json.loads(sh("nft -j list set ip seen ports", "a1"))["nftables"][1]["set"]["elem"]
+    with excused_if(len(ports) == 1):
+        assert len(ports) > 1

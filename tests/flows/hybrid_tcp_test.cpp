@@ -77,6 +77,7 @@ TEST_F(HybridTcps, HandOverAtAGapAndTakeBackAfterARest) {
     }));
     ASSERT_TRUE(converses(made));
     EXPECT_EQ(tcp().handovers(), round);
+    EXPECT_GE(gateways[0]->logic.connections().stalls().counts().losses, round);
   }
 }
 

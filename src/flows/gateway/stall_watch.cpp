@@ -86,6 +86,7 @@ void StallWatch::note_heard(const packet::Flow& flow, FlowState& state, const pa
   const bool is_next = !segment.payload.empty() && segment.sequence == state.tracker.received();
   if (is_next && !segment.options.timestamps && (state.is_unwound || was_cut_off)) unwind(flow, state, 2);
 
+  if (state.tracker.misses_bytes() && !state.is_stalled && !state.tracker.has_ended()) ++counts_.losses;
   if (state.is_unwound || state.tracker.misses_bytes() ||
       (was_asked && state.tracker.awaits_acknowledgement()))
     begin_visits(flow, state, now);
@@ -309,7 +310,9 @@ void StallWatch::help(const Visit& visit, FlowState& state, Instant now) {
 void StallWatch::note_loss(FlowState& state) {
   if (router_.is_short_of_cpu(state.way.site)) return;
   losses_.note_loss(state.way);
-  if (!std::exchange(state.has_shown_loss, true)) common_losses_.note_loss(state.way);
+  if (std::exchange(state.has_shown_loss, true)) return;
+  common_losses_.note_loss(state.way);
+  ++counts_.losses;
 }
 
 void StallWatch::count_lost_probe(FlowState& state, Instant now) {

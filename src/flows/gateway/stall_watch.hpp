@@ -45,6 +45,7 @@ class StallWatch {
     std::uint64_t probes = 0;
     std::uint64_t nudges = 0;
     std::uint64_t hopeless = 0;
+    std::uint64_t losses = 0;  ///< Gaps in what clients sent, and silences after which we had to ask again.
   };
 
   StallWatch(const mesh::Mesh& mesh, FlowStates& flows, ReplyRouter& router, NudgeOurs nudge_ours)

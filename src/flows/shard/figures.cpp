@@ -16,6 +16,8 @@ struct Figure {
 
 constexpr std::string_view kFlows = "gateway_flows";
 constexpr std::string_view kHandshakes = "gateway_handshakes_total";
+constexpr std::string_view kPackets = "gateway_tunnel_packets_total";
+constexpr std::string_view kLosses = "gateway_losses_total";
 
 std::vector<Figure> list_figures() {
   using Counts = ConnectionTable::Counts;
@@ -32,10 +34,7 @@ std::vector<Figure> list_figures() {
     return Figure{kHandshakes, "Handshakes that sites passed on.", {{"outcome", outcome}}, of_table(count)};
   };
   const auto packets = [&](const char* direction, std::uint64_t Counts::* count) {
-    return Figure{"gateway_tunnel_packets_total",
-                  "Packets from and to clients.",
-                  {{"direction", direction}},
-                  of_table(count)};
+    return Figure{kPackets, "Packets from and to clients.", {{"direction", direction}}, of_table(count)};
   };
   return {
       flows("open", [](ShardLogic& shard) { return shard.connections().open_count(); }),
@@ -73,6 +72,7 @@ std::vector<Figure> list_figures() {
        {},
        of_stalls(&StallWatch::Counts::hopeless)},
       {"gateway_stray_packets_total", "Packets that fitted no connection.", {}, of_table(&Counts::strays)},
+      {kLosses, "Times that a connection began to miss packets.", {}, of_stalls(&StallWatch::Counts::losses)},
   };
 }
 
@@ -108,6 +108,8 @@ http::Json Figures::status() const {
   http::Json status = http::Json::object();
   for (size_t i = 0; i < values_.size(); ++i) {
     if (figures()[i].name == kFlows) status[figures()[i].labels.begin()->second] = values_[i];
+    if (figures()[i].name == kPackets) status["packets"][figures()[i].labels.begin()->second] = values_[i];
+    if (figures()[i].name == kLosses) status["losses"] = values_[i];
     if (figures()[i].name == kHandshakes)
       status["handshakes"][figures()[i].labels.begin()->second] = values_[i];
   }
