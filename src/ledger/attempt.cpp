@@ -31,12 +31,12 @@ bool make_room(Attempts& attempts, const Attempt& attempt, Via via) {
 /// The last leads.
 enum class Tier : std::uint8_t { superseded_failure, open, failure, superseded_success, outcome };
 
-Tier tier_of(const Attempt& attempt, const Attempts& attempts, bool has_late_success) {
+Tier tier_of(const Attempt& attempt, const Attempts& attempts, bool has_success) {
   if (attempt.is_open()) return Tier::open;
   if (is_superseded(attempt, attempts))
     return attempt.has_failed() ? Tier::superseded_failure : Tier::superseded_success;
   // Otherwise the state decides, since a copy that came through a voter of 0.5.0 may not show its failure.
-  return attempt.has_failed() && has_late_success ? Tier::failure : Tier::outcome;
+  return attempt.has_failed() && has_success ? Tier::failure : Tier::outcome;
 }
 
 }  // namespace
@@ -80,12 +80,12 @@ bool is_superseded(const Attempt& attempt, const Attempts& attempts) {
 
 const Attempt* leading_attempt(const Attempts& attempts) {
   if (attempts.size() <= 1) return attempts.empty() || !attempts[0].holds_key() ? nullptr : attempts.data();
-  const bool has_late_success = std::ranges::any_of(attempts, [&](const Attempt& one) {
-    return one.holds_key() && tier_of(one, attempts, false) == Tier::superseded_success;
+  const bool has_success = std::ranges::any_of(attempts, [](const Attempt& one) {
+    return one.holds_key() && !one.is_open() && !one.has_failed() && !one.is_supplied();
   });
   // Of claims that split the vote, the highest is the one that goes on.
   const auto rank_of = [&](const Attempt& one) {
-    return std::tuple(tier_of(one, attempts, has_late_success), one.state, !one.is_supplied(), one.owner_run,
+    return std::tuple(tier_of(one, attempts, has_success), one.state, !one.is_supplied(), one.owner_run,
                       one.number);
   };
   const Attempt* leading = nullptr;
@@ -123,8 +123,10 @@ std::optional<OriginId> origin_for_repeat(const Attempts& attempts) {
   const auto is_elsewhere = [&](const Attempt& one) {
     return one.holds_key() && one.sent_from() != leading->origin;
   };
-  if (std::ranges::any_of(attempts, is_elsewhere) ||
-      std::ranges::count_if(attempts, &Attempt::holds_key) > kMaxRepeats)
+  const auto was_sent = [](const Attempt& one) {
+    return one.holds_key() || (one.has_failed() && !one.is_supplied());
+  };
+  if (std::ranges::any_of(attempts, is_elsewhere) || std::ranges::count_if(attempts, was_sent) > kMaxRepeats)
     return std::nullopt;
   return leading->origin;
 }

@@ -22,7 +22,7 @@ enum class State : std::uint8_t {
   done = 3,                ///< The application answered, but the answer is not stored.
   answered_elsewhere = 4,  ///< There is an answer, which this voter has yet to get.
   answered = 5,
-  freed = 6,  ///< An operator has set it aside, or put another in its place.
+  freed = 6,  ///< It was set aside or replaced, or is a repeat that was told to wait.
 };
 
 /// What an owner wants of a voter.

@@ -101,6 +101,15 @@ TEST(Attempts, GiveOneVerdictInEveryOrderOfArrival) {
   }
 }
 
+TEST(Attempts, ASuccessLeadsTheFailureOfARepeatThatRacedIt) {
+  for (const std::uint64_t run : {1, 3}) {
+    Attempts attempts{{.owner_run = 2, .origin = {3}, .state = State::answered},
+                      {.owner_run = run, .origin = {3}, .state = State::answered}};
+    attempts[1].set_failed(true);
+    EXPECT_EQ(leading_attempt(attempts)->owner_run, 2);
+  }
+}
+
 TEST(Attempts, AFreedAnswerIsNotTakenForItsSuccessors) {
   const Attempt first{.owner_run = 1, .state = State::answered};
   Attempt freed = first;

@@ -4,7 +4,7 @@
 
 **Cause.** A repeat's answer was stored like a first attempt's.
 
-**Fix.** A 409 released the repeat, and a 5xx leaves it lost. The first attempt stays lost either way. [A 409 now does too](repeats-that-get-409-are-not-counted.md).
+**Fix.** A 409 released the repeat, and a 5xx leaves it lost. The first attempt stays lost either way. [A 409 now counts among the repeats](repeats-that-get-409-are-not-counted.md).
 
 **Cost.** A 409 that is the application's last word is asked for anew by each retry.
 

@@ -4,7 +4,9 @@
 
 **Cause.** Such a repeat was released, and only attempts that hold the key count.
 
-**Fix.** It stays lost, as after any other status that says nothing of the first attempt.
+**Fix.** It is freed instead, which holds no key but counts.
+
+**Wrong guess.** It was first left lost. A model tester showed that it then hid the 402 with which the first attempt ended.
 
 **Cost.** A client that retries eight times while the first attempt is still running uses up its repeats.
 

@@ -59,7 +59,8 @@ class Claim::Holder {
   /// A 409 to the repeat of a lost request says that the first is still running. Like an inconclusive
   /// status, it does not tell what became of the first, so its key stays lost.
   [[nodiscard]] State state_after(int status, std::optional<std::string_view> answer) const {
-    if (is_repeat() && (status == 409 || is_inconclusive(status))) return State::lost;
+    if (is_repeat() && status == 409) return State::freed;  // unlike a release, that counts as a repeat
+    if (is_repeat() && is_inconclusive(status)) return State::lost;
     return answer && answer->size() <= kMaxAnswerBytes ? State::answered : State::done;
   }
 

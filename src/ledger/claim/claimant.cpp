@@ -202,9 +202,7 @@ void Claimant::weigh(Case claim, Finding finding) {
     if (finding.won) settle(*finding.won, State::released);
     return conclude(claim, Verdict::unavailable, {});
   }
-  // Voters compare only the origins' names, and may have shown an attempt that it had not seen before.
-  if (finding.won && claim.attempt.request == Request::repeat &&
-      !are_all_from(config_, claim.edition->origin, finding.rivals)) {
+  if (finding.won && claim.attempt.request == Request::repeat && has_new_rival(claim, finding.rivals)) {
     settle(*finding.won, State::released);
     return conclude(claim, Verdict::running, {});
   }
@@ -323,6 +321,12 @@ void Claimant::follow_redirect(Case claim, const Attempts& rivals) {
   claim.answers = Owner::Answers::of_any_voter;
   claim.redirects.push_back(successor_of(rivals));
   try_claim(std::move(claim));
+}
+
+// Voters let any repeat join that has its origin's name. Of two that race, one is shown the other.
+bool Claimant::has_new_rival(const Case& repeat, const Attempts& rivals) const {
+  const auto is_new = [&](const Attempt& rival) { return rival.is_open() && !is_superseded(rival, rivals); };
+  return std::ranges::any_of(rivals, is_new) || !are_all_from(config_, repeat.edition->origin, rivals);
 }
 
 // The repeat is a claim of its own, so the key stays with that origin even if the lost attempt never won.

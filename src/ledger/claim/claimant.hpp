@@ -107,6 +107,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   [[nodiscard]] std::optional<std::string> stored_answer(const Finding& finding) const;
   void look_for_follower(Case claim, Attempts rivals, std::optional<int> status);
   void follow_redirect(Case claim, const Attempts& rivals);
+  [[nodiscard]] bool has_new_rival(const Case& repeat, const Attempts& rivals) const;
   void repeat(Case claim, Finding finding);
   std::vector<Attempt> records_of_chain(std::vector<Attempt> redirects, const Attempt& follower);
   void decide_once_stored(const std::vector<Attempt>& records, Decision decision,
