@@ -457,6 +457,23 @@ paths:
                   unchanged: {type: integer}
                   refused: {type: array, items: {type: object, properties: {id: {type: string}, error: {type: string}}}}
         default: *error
+  /v1/nodes/{gateway}/v1/ledger/stopped:
+    parameters: *gateway
+    post:
+      summary: Let the keys expire that a silent gateway holds, once it is known to have ended
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [gateway], properties: {gateway: {type: string}}}
+            example: {gateway: unknown}
+      responses:
+        "200":
+          description: How many claims became lost outcomes, which expire after one retention
+          content:
+            application/json:
+              schema: {type: object, properties: {claims: {type: integer}}}
+        default: *error
   /v1/nodes/{gateway}/v1/ledger/successes:
     parameters: *gateway
     get: &gone {summary: Replaced by resolve-all, deprecated: true, responses: {"410": *error}}
