@@ -78,6 +78,7 @@ paths:
       parameters:
         - {name: list, in: query, schema: {type: string, default: manual}}
         - {name: strict, in: query, description: Refuse the write if it touches a protected source, schema: {type: boolean}}
+        - {name: check_list, in: query, description: Refuse to remove a rule that only another list holds, schema: {type: boolean}}
         - {name: replace, in: query, description: Empty the list first, schema: {type: boolean}}
         - &id {name: id, in: query, description: A write that is repeated with the same id applies once, schema: {type: string}}
         - &note {name: note, in: query, description: For the history, schema: {type: string}}
@@ -143,7 +144,9 @@ paths:
   /v1/rules/restore:
     post:
       summary: Make every list hold what a backup holds
-      parameters: [*id, *note, *force, *dry_run, *shown, *wait, *timeout]
+      parameters: [*id, *note, *force, *dry_run, *shown, *wait, *timeout,
+        {name: offset, in: query, description: Where this part of a large backup begins. All parts have one id, schema: {type: integer}},
+        {name: more, in: query, description: Another part follows, schema: {type: boolean}}]
       requestBody:
         required: true
         description: It may be compressed with zstd
