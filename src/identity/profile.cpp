@@ -84,6 +84,7 @@ bool Profile::admits(const Identity& identity) const {
     return listed.name == identity.name && listed.role == identity.role;
   };
   const config::Member* member = mesh.find_member(config::node_id(identity.name));
+  if (is_user(identity.role) && revoked_user_serials.contains(identity.serial)) return false;
   return !revoked_serials.contains(identity.serial) &&
          (member != nullptr ? matches(*member) : std::ranges::any_of(mesh.users, matches));
 }

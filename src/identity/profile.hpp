@@ -39,7 +39,9 @@ struct Profile {
   std::string mesh_text;  ///< From which it was parsed.
   Identity self;
   std::string authority;  ///< Its certificate, in PEM.
-  std::set<std::string> revoked_serials;
+  std::set<std::string>
+      revoked_serials;  ///< A running node adds those that it knows of: node/revocations.hpp.
+  std::set<std::string> revoked_user_serials;        ///< These count only against users.
   std::map<std::string, std::string> deleted_sites;  ///< Their names, by their last serials.
   std::string fingerprint;
   std::string knock_key;

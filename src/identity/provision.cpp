@@ -2,7 +2,10 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_join.h>
+#include <fcntl.h>
+#include <sys/file.h>
 
+#include "base/unique_fd.hpp"
 #include "config/key_scope.hpp"
 #include "identity/account_key.hpp"
 #include "identity/former_names.hpp"
@@ -17,6 +20,15 @@ using config::Role;
 
 void make_private_folder(const Path& folder) {
   if (fs::create_directories(folder)) fs::permissions(folder, fs::perms::owner_all);
+}
+
+/// Waits for any other run. Two at once would each rewrite the revocations without the other's.
+UniqueFd lock_folder(const Path& out) {
+  fs::create_directories(out);
+  UniqueFd folder(
+      check_errno(::open(out.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open " + out.string()));
+  check_errno(flock(folder.get(), LOCK_EX), "lock " + out.string());
+  return folder;
 }
 
 std::vector<std::string> slot_names(const config::MeshConfig& mesh) {
@@ -198,6 +210,7 @@ Provisioned provision_from(const std::string& text, const Path& description, con
       throw InputError("{} has no node or user called {}", description.string(), name);
   }
 
+  const UniqueFd lock = lock_folder(out);
   Provisioned result{.profile_count = holders.size(), .is_new_mesh = !is_mesh(out)};
   Authority authority(out, mesh.name);
   authority.adopt(mesh, text);

@@ -39,6 +39,8 @@ enum class Topic : std::uint8_t {
   testimonies = 41,  ///< The replies to those.
   histories = 44,    ///< What sources and traits have asked for at each gateway.
   path_probes = 52,  ///< Short and long datagrams, which a gateway sends back to their site.
+  revocations = 58,  ///< The certificates of the mesh that a node knows to be revoked.
+  client_crls = 59,  ///< The revocation lists in a gateway's `client_ca` files.
 };
 
 constexpr std::uint8_t kTopicLimit = 64;

@@ -16,6 +16,7 @@
 #include "node/api_relay.hpp"
 #include "node/path_probe.hpp"
 #include "node/restart_check.hpp"
+#include "node/revocations.hpp"
 
 namespace seawall::node {
 namespace {
@@ -62,6 +63,7 @@ class Node::Parts {
       if (create_directories(*folder)) permissions(*folder, std::filesystem::perms::owner_all);
       require_own(*folder);
     }
+    if (revocations.take_up()) udp.transport().reconfigure(profile);
     router.add_json("GET", "/v1/node", [this](const http::Request&) { return status(); });
     router.add_json("GET", "/v1/routes", [this](const http::Request&) { return router.describe(); });
     router.add("POST", "/v1/reload",
@@ -117,6 +119,8 @@ class Node::Parts {
   Directories directories;
   identity::Profile profile;
   mesh::UdpMesh udp{loop, profile};
+  Revocations revocations{loop, udp.mesh(), profile, directories.state,
+                          [this] { udp.transport().reconfigure(profile); }};
   http::Router router{fmt::format("the {} {}", to_string(profile.self.role), profile.self.name)};
   CallQueue calls{loop, router};
   ApiRelay relay{loop, udp.mesh(), calls};
@@ -221,6 +225,7 @@ class Node::Parts {
       throw InputError(
           "this profile is of another mesh; run `seawall init` with the --out that it had before");
     }
+    revocations.check(fresh);
     return fresh;
   }
 
@@ -275,8 +280,9 @@ class Node::Parts {
   }
 
   void apply(identity::Profile fresh) {
-    profile = fresh;
-    udp.transport().reconfigure(std::move(fresh));
+    profile = std::move(fresh);
+    revocations.take_up();
+    udp.transport().reconfigure(profile);
 
     // What no check could foresee must not keep the new config from the other components.
     std::vector<std::string> refusals;

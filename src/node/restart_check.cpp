@@ -21,6 +21,8 @@ std::optional<identity::Profile> check_restart(const identity::Profile& running)
     fresh = identity::Profile::load(running.folder);
     if (fresh->authority != running.authority || fresh->self.role != running.self.role)
       throw Error("the profile in {} is of another mesh or role", running.folder.string());
+    if (running.revoked_serials.contains(fresh->self.serial))
+      throw Error("the certificate in {} was revoked", running.folder.string());
     if (const Endpoint endpoint = mesh::local_endpoint(*fresh); endpoint != mesh::local_endpoint(running))
       mesh::bind_udp(endpoint);
     if (const std::uint16_t port = loopback_port(*fresh); port != 0 && port != loopback_port(running)) {

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <openssl/conf.h>
 
+#include <future>
+
 #include "identity/profile.hpp"
 #include "tests/support/loopback_mesh.hpp"
 
@@ -35,6 +37,22 @@ TEST_F(ProvisionTest, EachProfileHoldsOnlyTheSecretsOfItsRole) {
   EXPECT_FALSE(holds("controller-0", "ca.key"));
   EXPECT_EQ(status(mesh.profiles() / "site-0/node.key").permissions(), std::filesystem::perms(0600));
   EXPECT_EQ(load("viewer").self.role, config::Role::reader);
+}
+
+TEST_F(ProvisionTest, RunsAtOnceLoseNoRevocation) {
+  const auto renew = [&](const char* name) {
+    std::vector<std::string> replaced;
+    for (int round = 0; round < 20; ++round) {
+      const KeyPair pair = KeyPair::read(mesh.profiles() / name / files::kOwnStem);
+      replaced.push_back(identity_of(pair.certificate.get()).value().serial);
+      provision(mesh.description(), mesh.profiles(), {name});
+    }
+    return replaced;
+  };
+  auto viewers = std::async(std::launch::async, renew, "viewer");
+  std::vector<std::string> replaced = renew("admin");
+  std::ranges::move(viewers.get(), std::back_inserter(replaced));
+  EXPECT_THAT(load("controller-0").revoked_serials, testing::UnorderedElementsAreArray(replaced));
 }
 
 TEST_F(ProvisionTest, TheHandshakeDoesNotFollowTheHostsTlsDefaults) {

@@ -5,6 +5,7 @@
 #include "gateway/supervisor/key_headers.hpp"
 #include "identity/former_names.hpp"
 #include "identity/profile.hpp"
+#include "proxy/tls/certificates.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::gateway {
@@ -12,14 +13,18 @@ namespace {
 
 namespace wire = proxy::wire;
 
+void make_ticket_key(wire::Service& out) {
+  std::array<std::uint8_t, proxy::kTicketKeyBytes> ticket_key{};
+  fill_secret(ticket_key);
+  out.set_ticket_key(ticket_key.data(), ticket_key.size());
+}
+
 void add_client_tls(wire::Service& out, const config::ServiceTls& tls) {
   out.set_certificate(read_file(tls.certificate));
   out.set_key(read_file(tls.key));
   if (tls.client_ca) out.set_client_ca(read_file(*tls.client_ca));
   if (tls.client_ca && out.client_ca().empty()) throw InputError("{} is empty", tls.client_ca->string());
-  std::array<std::uint8_t, proxy::kTicketKeyBytes> ticket_key{};
-  fill_secret(ticket_key);
-  out.set_ticket_key(ticket_key.data(), ticket_key.size());
+  make_ticket_key(out);
 }
 
 void add_key_settings(wire::KeySettings& out, const config::KeySettings& keys,
@@ -119,10 +124,18 @@ LoadedSetup load_setup(const identity::Profile& profile, const Path& state) {
   for (const config::Service& service : mesh.services) {
     wire::Service& out = *setup.add_services() = load_service(mesh, service, profile.folder, loaded.contexts);
     out.mutable_keys()->set_edition(config::key_edition(mesh, service, origin));
+    if (std::string lists = proxy::revocation_lists_in(out.client_ca(), "the CA file"); !lists.empty())
+      loaded.revocation_lists[service.name] = std::move(lists);
   }
   set_applications(setup, mesh, self, Resolver());
   loaded.contexts.for_clients.clear();
   return loaded;
+}
+
+void renew_ticket_keys(wire::Setup& setup) {
+  for (wire::Service& service : *setup.mutable_services()) {
+    if (!service.ticket_key().empty()) make_ticket_key(service);
+  }
 }
 
 void keep_applications(const wire::Setup& present, wire::Setup& next) {

@@ -18,6 +18,7 @@ struct LoadedSetup {
   proxy::wire::Setup setup;
   TlsContexts contexts;   ///< Those for applications, which the health checks need again.
   std::string log_error;  ///< Why the access log cannot be opened.
+  std::map<std::string, std::string> revocation_lists;  ///< In PEM, for each service whose client_ca has any.
 };
 
 /// Reads certificates afresh and makes a new session-ticket key. Throws InputError, naming the service, if a
@@ -28,6 +29,9 @@ proxy::wire::Service load_service(const config::MeshConfig& mesh, const config::
 /// Loads every service, and throws as that does. Applications that have a host name are left out.
 /// It may take seconds, and any thread may call it.
 LoadedSetup load_setup(const identity::Profile& profile, const Path& state);
+
+/// Replaces the key of each service that has TLS.
+void renew_ticket_keys(proxy::wire::Setup& setup);
 
 /// Hands on the applications of each service that is still the same one, and reaches them in the same way.
 void keep_applications(const proxy::wire::Setup& present, proxy::wire::Setup& next);

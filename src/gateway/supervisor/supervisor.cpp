@@ -130,7 +130,7 @@ Supervisor::Supervisor(node::Node& node, std::vector<std::string> shard_command,
 
 void Supervisor::brief(ipc::ShardId shard) {
   wire::Orders orders;
-  *orders.mutable_setup() = setup_;
+  *orders.mutable_setup() = revocation_lists_.added_to(setup_);
   *orders.mutable_conditions() = conditions_;
   orders.set_partners(handlers_.partners().message());
   orders.set_trait_key(std::string(ipc::bytes_of(trait_key_)));
@@ -179,17 +179,18 @@ void Supervisor::prepare(const identity::Profile& profile, std::function<void(co
 }
 
 void Supervisor::rotate_tickets() {
-  ticket_rotation_.set(Clock::now() + kTicketKeyLifetime);
-  prepare(node_.profile(), [this, read = node_.profile().mesh_text](const std::string& error) {
-    if (!error.empty()) return spdlog::error("keeping the present certificates: {}", error);
-    if (read == node_.profile().mesh_text) reload();
-  });
+  renew_ticket_keys(setup_);
+  ticket_keys_.take_up(setup_);
+  ticket_rotation_.set(ticket_keys_.next_due());
+  share_setup();
+  spdlog::info("replaced the keys of session tickets");
 }
 
 void Supervisor::reload() {
   keep_applications(setup_, prepared_->setup);
   loaded_ = std::move(*prepared_);
   certificates_.update(setup_);
+  revocation_lists_.take_up(loaded_);
   ticket_keys_.take_up(setup_);
   ticket_rotation_.set(ticket_keys_.next_due());
   follow_applications();
@@ -210,7 +211,7 @@ void Supervisor::share_setup() {
   set_applications(setup_, described_, node_.self().id, servers_.resolver(), servers_.hidden());
   applications_.reconfigure(setup_);
   wire::Orders orders;
-  *orders.mutable_setup() = setup_;
+  *orders.mutable_setup() = revocation_lists_.added_to(setup_);
   broadcast(orders);
   share_conditions();
   shards_.flush();  // before a reload is reported as done

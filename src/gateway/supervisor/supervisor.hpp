@@ -17,6 +17,7 @@
 #include "gateway/supervisor/futile_retries.hpp"
 #include "gateway/supervisor/known_addresses.hpp"
 #include "gateway/supervisor/regulars.hpp"
+#include "gateway/supervisor/revocation_lists.hpp"
 #include "gateway/supervisor/served_certificates.hpp"
 #include "gateway/supervisor/setup.hpp"
 #include "gateway/supervisor/ticket_keys.hpp"
@@ -112,6 +113,7 @@ class Supervisor {
   ServerTable servers_{node_.loop(),
                        {node_.directories().runtime / "servers", node_.directories().state / "servers"}};
   ServedCertificates certificates_{node_, setup_};
+  RevocationLists revocation_lists_{node_, loaded_, [this] { share_setup(); }};
   TicketKeys ticket_keys_;
   proxy::wire::Conditions conditions_;
   std::uint64_t partners_digest_ = 0;

@@ -9,6 +9,11 @@
 namespace seawall::proxy {
 namespace {
 
+struct SignedList {
+  RevocationList list;
+  Certificate signer;  ///< Null unless that is one of the file's authorities.
+};
+
 /// What a store owns beside its anchors.
 struct Extras {
   static int index() {
@@ -22,15 +27,44 @@ struct Extras {
   }
 
   std::vector<Certificate> intermediates;
-  std::vector<RevocationList> lists;
+  std::vector<SignedList> lists;
 };
+
+Certificate signer_of(X509_CRL* list, const std::vector<Certificate>& authorities) {
+  for (const Certificate& one : authorities) {
+    if (X509_NAME_cmp(X509_get_subject_name(one.get()), X509_CRL_get_issuer(list)) != 0 ||
+        X509_check_ca(one.get()) == 0)
+      continue;
+    if (X509_CRL_verify(list, X509_get0_pubkey(one.get())) == 1 && X509_up_ref(one.get()) == 1)
+      return Certificate(one.get());
+    ERR_clear_error();
+  }
+  return nullptr;
+}
+
+/// An authority that gets a new key may keep its name and start its serial numbers again. So a list that has
+/// the issuer's name and another key counts only if it is from a successor that has taken the lists over.
+bool is_a_namesakes(const SignedList& signed_list, const X509_STORE_CTX* verification) {
+  const X509* signer = signed_list.signer.get();
+  const X509* issuer = sk_X509_value(X509_STORE_CTX_get0_chain(verification),
+                                     X509_STORE_CTX_get_error_depth(verification) + 1);
+  if (signer == nullptr || issuer == nullptr) return false;
+  const auto is_issuers = [&](const SignedList& one) {
+    return one.signer && EVP_PKEY_eq(X509_get0_pubkey(one.signer.get()), X509_get0_pubkey(issuer)) == 1;
+  };
+  if (X509_subject_name_cmp(signer, issuer) != 0 || is_issuers(signed_list)) return false;
+  return ASN1_TIME_compare(X509_get0_notBefore(signer), X509_get0_notBefore(issuer)) <= 0 ||
+         std::ranges::any_of(Extras::of(verification).lists, is_issuers);
+}
 
 /// A list counts for good, however old, and an authority needs none. OpenSSL's own check would instead shut
 /// everyone out when a list is late or missing. Every list is asked, since an indirect one names other
 /// issuers.
 int check_revocation(int is_good, X509_STORE_CTX* verification) {
-  const auto revokes = [&](const RevocationList& list) {
-    return X509_CRL_get0_by_cert(list.get(), nullptr, X509_STORE_CTX_get_current_cert(verification)) == 1;
+  const auto revokes = [&](const SignedList& one) {
+    return X509_CRL_get0_by_cert(one.list.get(), nullptr, X509_STORE_CTX_get_current_cert(verification)) ==
+               1 &&
+           !is_a_namesakes(one, verification);
   };
   if (is_good == 0 || std::ranges::none_of(Extras::of(verification).lists, revokes)) return is_good;
   X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_REVOKED);
@@ -49,7 +83,12 @@ bool is_anchor(const Certificate& authority, const std::vector<Certificate>& all
 
 void trust_authorities(SSL_CTX* context, std::string_view ca) {
   const std::vector<Certificate> authorities = read_certificates(ca, "the CA file");
-  auto* extras = new Extras{.lists = read_revocation_lists(ca, "the CA file")};
+  std::vector<SignedList> lists;
+  for (RevocationList& list : read_revocation_lists(ca, "the CA file")) {
+    Certificate signer = signer_of(list.get(), authorities);
+    lists.push_back({std::move(list), std::move(signer)});
+  }
+  auto* extras = new Extras{.lists = std::move(lists)};
   X509_STORE* store = SSL_CTX_get_cert_store(context);
   X509_STORE_set_ex_data(store, Extras::index(), extras);
   X509_STORE_set_flags(store, X509_V_FLAG_PARTIAL_CHAIN);

@@ -150,6 +150,15 @@ std::vector<RevocationList> read_revocation_lists(std::string_view pem, std::str
   return lists;
 }
 
+std::string revocation_lists_in(std::string_view pem, std::string_view file) {
+  const identity::Owned<BIO, BIO_free> out(BIO_new(BIO_s_mem()));
+  for (const RevocationList& list : read_revocation_lists(pem, file))
+    identity::check_openssl(PEM_write_bio_X509_CRL(out.get(), list.get()) == 1, "write a revocation list");
+  char* text = nullptr;
+  const long size = BIO_get_mem_data(out.get(), &text);
+  return {text, text + size};
+}
+
 std::vector<CertifiedKey> read_certified_keys(std::string_view certificates_pem, std::string_view keys_pem) {
   constexpr size_t kMaxCertificates = 100;
   const std::vector<Certificate> all = read_certificates(certificates_pem, "the certificate file");

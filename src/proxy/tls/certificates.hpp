@@ -22,6 +22,8 @@ void require_usable(bool ok, std::string_view problem);
 /// Both skip other kinds of PEM block, and throw InputError for a damaged one. `file` names it in the error.
 std::vector<Certificate> read_certificates(std::string_view pem, std::string_view file);
 std::vector<RevocationList> read_revocation_lists(std::string_view pem, std::string_view file);
+/// Those lists alone, in PEM. It throws likewise.
+std::string revocation_lists_in(std::string_view pem, std::string_view file);
 
 /// What a server shows to the clients that can use one type of key.
 struct CertifiedKey {
