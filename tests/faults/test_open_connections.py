@@ -211,10 +211,11 @@ def test_a_connection_ends_when_its_authority_expires():
     assert time.time() >= end - 1 and not good.was_closed()
 
 
-def test_the_host_of_a_detour_refuses_a_certificate_that_it_knows_to_be_revoked():
-    service, ca = authority()
-    for name in "good", "stolen":
-        certificate(name, "ca")
+def test_the_host_of_a_detour_refuses_a_certificate_that_it_no_longer_trusts():
+    service, _ = authority()
+    sh(f"cat {certificate('former-ca')} >> clients.pem")
+    certificate("good", "ca")
+    certificate("stolen", "former-ca")
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[service])
     mesh.ask = lambda *words, **settings: mesh.client(identity="good").ask_once(*words, **settings)
     mesh.up()
@@ -223,7 +224,7 @@ def test_the_host_of_a_detour_refuses_a_certificate_that_it_knows_to_be_revoked(
         return require(until(lambda: (client := mesh.client(identity=name)).ask().status == 200 and mesh.receipts[-1].origin == "a" and client, 20),
                        "no connection came to a1")
     good, stolen = at_home("good"), at_home("stolen")
-    sh(f"{ca} -revoke stolen.pem; {ca} -gencrl -crldays 1 >> clients.pem")
+    sh("cp ca.pem clients.pem")
     mesh.reload("b1")
     mesh.application("a").stop()
     require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 10), "a1 did not notice")
