@@ -15,6 +15,13 @@ Moment moment_at(Instant now) {
   return {now, to_seconds(std::chrono::system_clock::now().time_since_epoch())};
 }
 
+/// As clients do who reject the certificate. Scanners fail fewer, and a flood of them is an attack.
+bool fails_every_handshake(const Sample& sample) {
+  constexpr double kLeastFailures = 3;
+  return sample.failed_handshakes >= kLeastFailures && sample.all_services().of_clients() == 0 &&
+         !sample.shows(Kind::bots);
+}
+
 }  // namespace
 
 ControllerEnd::ControllerEnd(node::Node& node, store::Store& store,
@@ -43,12 +50,16 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store,
 Json ControllerEnd::traffic() const {
   Sample recent = history_.recent();
   for (const config::Service& service : node_.config().services) recent.services.try_emplace(service.name);
-  return describe_traffic(recent, history_);
+  Json traffic = describe_traffic(recent, history_);
+  traffic["fails_every_handshake"] = fails_every_handshake_;
+  return traffic;
 }
 
 void ControllerEnd::tick(Instant now) {
   on_status(node_.self().id, config::Role::controller, node_.status());
-  const Sample sample = meter_.sample(now);
+  Sample sample = meter_.sample(now);
+  lost_capacity_.excuse(sample);
+  fails_every_handshake_ = fails_every_handshake(sample);
   history_.add(sample, now);
   if (const auto term = store_.term(); term && !archive_ && !reading_) take_over(*term);
   if (!archive_) return;

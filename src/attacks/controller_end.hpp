@@ -4,6 +4,7 @@
 #pragma once
 
 #include "attacks/history.hpp"
+#include "attacks/lost_capacity.hpp"
 #include "attacks/meter.hpp"
 #include "attacks/webhook.hpp"
 #include "node/node.hpp"
@@ -37,6 +38,8 @@ class ControllerEnd {
   store::Store& store_;
   std::function<const steering::Scheduler*()> find_scheduler_;
   Meter meter_;
+  LostCapacity lost_capacity_;
+  bool fails_every_handshake_ = false;  // in the last sample
   History history_;
   std::optional<Lifetime> reading_;
   std::optional<Archive> archive_;

@@ -23,6 +23,15 @@ void check_applications_are_private(const config::Origin& origin) {
   }
 }
 
+void print_dark_prefixes(const config::MeshConfig& mesh) {
+  for (const Prefix& prefix : mesh.prefixes) {
+    fmt::print(
+        "Once the mesh is founded, sites announce all of {}. Whatever else uses it then goes dark, since "
+        "they pass only TCP to the services.\n",
+        prefix.to_string());
+  }
+}
+
 }  // namespace
 
 void add_init_command(CLI::App& app, Context& context) {
@@ -66,6 +75,7 @@ void add_init_command(CLI::App& app, Context& context) {
                 "To change a running mesh instead, give its folder as --out.\n");
           if (!result.issued.empty()) fmt::print("New certificates: {}\n", fmt::join(result.issued, ", "));
           if (!result.revoked.empty()) fmt::print("Revoked: {}\n", fmt::join(result.revoked, ", "));
+          if (result.is_new_mesh) print_dark_prefixes(mesh);
           fmt::print("Copy each node's profile to its /etc/seawall, then start or reload the node.\n");
         });
   });

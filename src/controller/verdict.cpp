@@ -116,6 +116,8 @@ Verdict judge_mesh(const Json& mesh, Duration max_report_age) {
   std::ranges::copy(field(mesh, "/traffic/troubles", Sentences()), back_inserter(verdict.troubles));
   if (const std::string paths = describe_narrow_paths(fresh); !paths.empty())
     verdict.troubles.push_back(paths);
+  if (field(mesh, "/traffic/fails_every_handshake", false))
+    add_obstacle("no client gets past the TLS handshake");
   if (!has_room_for_new_clients(fresh)) add_obstacle("new clients find no room");
   if (!any_says(fresh, "/store/leads")) add_obstacle("no controller leads");
   if (std::ranges::any_of(fresh, [](const Json& node) { return field(node, "/attacks/open", 0) > 0; }))

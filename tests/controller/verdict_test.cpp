@@ -25,6 +25,11 @@ TEST(MeshVerdict, AnAttackIsNoObstacle) {
   EXPECT_THAT(verdict.obstacles, IsEmpty());
 }
 
+TEST(MeshVerdict, HandshakesThatAllFailAreAnObstacle) {
+  EXPECT_THAT(verdict_with("/traffic/fails_every_handshake", true).obstacles,
+              ElementsAre("no client gets past the TLS handshake"));
+}
+
 TEST(MeshVerdict, AnOldReportIsNoEvidenceOfARoute) {
   EXPECT_THAT(verdict_with("/sites/0/report_age_s", 6).obstacles,
               ElementsAre("s1 has not reported lately", "no site announces"));

@@ -1,5 +1,7 @@
 """Status names a fault that fails every client, and does not take those clients for bots."""
+import re
 import ssl
+import threading
 import time
 
 import pytest
@@ -7,7 +9,7 @@ from test_service_outages import first_line
 
 from rig.client import tally
 from rig.mesh import Mesh, Service
-from rig.shell import paced, require
+from rig.shell import background, paced, require, sh, until
 
 
 @pytest.mark.parametrize("lines", ["", 'protocol = "tcp"'], ids=["http", "passthrough"])
@@ -31,3 +33,22 @@ def test_a_merchant_that_rejects_the_certificate_is_no_attack(is_trusted):
     assert "attack" not in line
     assert is_trusted or "handshakes a second fail" in line
     assert mesh.client("100.64.9.9").ask_once().status == 200
+
+
+def test_the_mesh_is_not_ready_while_every_client_rejects_the_certificate():
+    mesh, over = Mesh(services=[Service(port=443, tls="tls")]).up(), threading.Event()
+    distrustful = ssl.create_default_context()
+
+    def try_until_over():
+        while not over.wait(0.05):
+            mesh.client(tls=distrustful).ask_once()
+    background(try_until_over)
+    assert until(lambda: re.search("not ready:.*past the TLS handshake", mesh.ctl("status --wait 1").text, re.S), 60)
+    over.set()
+    mesh.must("status --wait 60")
+
+
+def test_init_says_that_the_rest_of_a_prefix_goes_dark():
+    mesh = Mesh()
+    mesh.init()
+    assert re.search(r"announce all of \S+/24\. .* goes dark", sh(f"{mesh.program} init mesh.toml --out other"))
