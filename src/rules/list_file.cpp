@@ -6,14 +6,12 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
-#include <map>
-#include <set>
 
 #include "base/csv.hpp"
 #include "base/error.hpp"
 #include "rules/list_entry.hpp"
-#include "rules/list_extent.hpp"
 #include "rules/list_json.hpp"
+#include "rules/list_readings.hpp"
 #include "rules/text.hpp"
 #include "rules/words.hpp"
 
@@ -26,6 +24,9 @@ using csv::Row;
 using Fields = std::vector<std::string_view>;
 
 constexpr size_t kMaxHeadingRows = 10;
+constexpr std::string_view kLacksEndMark = "a Spamhaus list ends with '; EOF'";
+constexpr std::array<std::pair<std::string_view, Extent>, 2> kExtentSuffixes = {
+    {{":length", Extent::length}, {":count", Extent::count}}};
 
 /// Each field loses its spaces, quotes and # comment.
 Fields split(std::string_view row, std::string_view separators) {
@@ -71,13 +72,6 @@ bool resembles_entry(std::string_view field) {
          std::ranges::count(word, ':') > 1;
 }
 
-constexpr std::string_view kStartHeadings = " start startip startaddress ipstart begin ";
-constexpr std::string_view kEndHeadings = " end endip endaddress ipend ";
-/// These may as well be the first and the latest address of an account, or the two ends of a flow.
-constexpr std::string_view kFirstHeadings = " first firstip from fromip ipfrom ";
-constexpr std::string_view kLastHeadings = " last lastip ";
-constexpr std::string_view kToHeadings = " to toip ipto ";
-
 /// Of IPv4, counting overlaps once.
 std::uint64_t count_addresses(std::vector<Prefix> prefixes) {
   std::ranges::sort(prefixes, {}, [](const Prefix& it) { return std::pair(it.address(), it.length()); });
@@ -118,9 +112,11 @@ Fields likely_separators(std::string_view heading) {
 /// Plain lists and CSV: a plain list is a table whose first column holds the entries.
 class TableReader {
  public:
-  explicit TableReader(std::string_view column) : wanted_column_(column) {}
+  TableReader(std::string_view column, std::optional<Reading> reading)
+      : wanted_column_(column), reading_(reading) {}
 
   void take(Row row) {
+    check_lines_within(row);
     if (!column_ && row.text.starts_with('#') && names_wanted_column(row.text) && !has_plain_heading())
       return headings_.push_back(row);
     if (begins_as_comment(trim_start(row.text))) {
@@ -134,25 +130,16 @@ class TableReader {
     if (headings_.empty() || row.text != headings_.back().text) take_entry(row);
   }
 
-  std::vector<Prefix> finish(std::string_view file) && {
+  /// Returns the reading with which the file must be read again, if any.
+  std::optional<Reading> end_rows() {
     find_column_in_comments();
     if (!column_ && !headings_.empty()) fail_entry(headings_.front().line, headings_.front().text);
-    if (extent_column_ && *extent_column_ >= std::max(width_, widest_row_))
-      throw InputError("the file has no column {}", *extent_column_ + 1);
-    if (promised_addresses_ && *promised_addresses_ != count_addresses(prefixes_)) {
-      fail_cut(fmt::format("its header promises {} unique addresses, and it has {}", *promised_addresses_,
-                           count_addresses(prefixes_)));
-    }
-    if (rows_like_networks_ > rows_unlike_networks_) {
-      throw InputError(
-          "column {1} seems to give the size of the network in column {0}; say --column {0}-{1} if so, or "
-          "--column {0}-{0} for single addresses",
-          *column_ + 1, *column_ + 2);
-    }
-    for (const auto& [column, seen] : possible_lengths_) {
-      if (seen.votes.suggest_lengths()) ask_about_extent(seen.row, seen.cell, column);
-    }
-    if (awaits_end_mark_) fail_cut("a Spamhaus list ends with '; EOF'");
+    return readings_ && !reading_ ? readings_->decide() : std::nullopt;
+  }
+
+  std::vector<Prefix> finish(std::string_view file) && {
+    check_promised_addresses();
+    if (awaits_end_mark_) fail_cut(kLacksEndMark);
     // "192.0.2.0/24" cut to "192.0.2.0/2" is still a prefix, of a quarter of the internet.
     const size_t slash = last_entry_.find('/');
     if (slash != std::string_view::npos && last_entry_.end() == file.end()) {
@@ -166,20 +153,6 @@ class TableReader {
   }
 
  private:
-  /// What each row must show for the next column to count as its last address.
-  enum class Proof : std::uint8_t {
-    none,     ///< The user or the headings have said so.
-    start,    ///< The address is its network's first. A host's record may name the network that it is in.
-    network,  ///< The two span exactly one network.
-    length,   ///< A third column gives that network's length.
-  };
-
-  struct PossibleLengths {
-    LengthVotes votes;
-    Row row{};  ///< The first that is like one.
-    std::string_view cell;
-  };
-
   [[nodiscard]] bool is_table() const {
     return column_ ? width_ > 1 : !headings_.empty() && split(headings_.back().text, kSeparators).size() > 1;
   }
@@ -213,65 +186,58 @@ class TableReader {
       fail_row_or_comment(row, "begin a comment with # and a space, or name the column with --column");
   }
 
-  void take_entry(const Row& row) {
+  [[nodiscard]] Fields cells_of(std::string_view row) const {
     // A plain list may be indented, and have any separator before a remark.
-    const bool is_plain = *column_ == 0 && (width_ == 1 || (wanted_column_.empty() && separator_ != "\t"));
-    const Fields fields = is_plain ? split(trim_start(row.text), kSeparators) : split(row.text, separator_);
+    const bool is_plain =
+        column_.value_or(0) == 0 && (width_ <= 1 || (wanted_column_.empty() && separator_ != "\t"));
+    return is_plain ? split(trim_start(row), kSeparators) : split(row, separator_);
+  }
+
+  void take_entry(const Row& row) {
+    const Fields fields = cells_of(row.text);
     last_entry_ = field_at(fields, *column_);
-    const std::string entry_text = extent_column_ ? join_entry(last_entry_, field_at(fields, *extent_column_))
-                                                  : std::string(last_entry_);
-    widest_row_ = std::max(widest_row_, fields.size());
-    if (extent_column_ && is_entry(last_entry_)) check_extent(row, fields);
-    const std::vector<Prefix> entry = parse_list_entry(entry_text);
-    if (entry.empty()) fail_entry(row.line, is_entry(last_entry_) ? entry_text : last_entry_);
-    check_one_entry(row, fields);
-    if (!extent_column_) check_no_length(row, fields);
-    if (const std::string_view next = field_at(fields, *column_ + 1);
-        !extent_column_ && !next.empty() && !is_single(last_entry_, next))
-      ++(is_network(last_entry_, next) ? rows_like_networks_ : rows_unlike_networks_);
+    std::vector<Prefix> entry = parse_list_entry(last_entry_);
+    if (entry.empty()) fail_entry(row.line, last_entry_);
+    if (reading_) {
+      entry = read_with_extent(row, fields);
+    } else {
+      readings_->survey(row.line, fields);
+    }
     check_prefix_count(prefixes_.size());
     prefixes_.insert(prefixes_.end(), entry.begin(), entry.end());
-    ++entries_;
   }
 
-  /// A network must not shrink to one address.
-  void check_no_length(const Row& row, const Fields& fields) {
-    for (size_t column = 0; column < fields.size(); ++column) {
-      const std::string_view cell = fields[column];
-      if (cell.empty()) continue;
-      const bool is_meant = cell.starts_with('/') || size_columns_.contains(column);
-      if ((!is_meant && !vague_size_columns_.contains(column)) || is_single(last_entry_, cell)) continue;
-      const bool is_like = is_meant ? is_entry(join_entry(last_entry_, cell))
-                                    : !is_entry(cell) && is_network(last_entry_, cell);
-      if (is_like && size_columns_.contains(column)) ask_about_extent(row, cell, column);
-      PossibleLengths& seen = possible_lengths_[column];
-      if (seen.votes.like == 0) std::tie(seen.row, seen.cell) = std::pair(row, cell);
-      ++(is_like ? seen.votes.like : seen.votes.unlike);
-    }
-  }
-
-  [[noreturn]] void ask_about_extent(const Row& row, std::string_view cell, size_t column) const {
-    throw InputError(
-        "line {0}: does {1} give the size of the network? Say --column {2}-{3} if so, or --column {2}-{2} "
-        "for single addresses",
-        row.line, quote(cell), *column_ + 1, column + 1);
-  }
-
-  void check_extent(const Row& row, const Fields& fields) const {
-    const std::string_view extent = field_at(fields, *extent_column_);
-    if (extent.empty() && separator_ == "\t") {
+  [[nodiscard]] std::vector<Prefix> read_with_extent(const Row& row, const Fields& fields) const {
+    const auto [column, extent] = *reading_;
+    const std::string_view cell = field_at(fields, column);
+    if (cell.empty() && separator_ == "\t") {
       // Tabs that line a column up leave empty cells before it.
-      size_t next = *extent_column_;
+      size_t next = column;
       while (next < fields.size() && fields[next].empty()) ++next;
-      if (is_entry(field_at(fields, next)) || is_network(last_entry_, field_at(fields, next))) {
+      const std::string_view later = field_at(fields, next);
+      if (is_entry(later) || fit_of(last_entry_, later, extent) == Fit::network) {
         throw InputError(
             "line {}: column {} is empty, and a later one may be meant; put one tab between cells", row.line,
-            *extent_column_ + 1);
+            column + 1);
       }
     }
-    const bool is_odd_length = only_heading_shows_extent_ && !extent.empty() && !is_entry(extent) &&
-                               !is_network(last_entry_, extent) && !is_single(last_entry_, extent);
-    if (is_odd_length || !proves_extent(fields)) ask_about_extent(row, extent, *extent_column_);
+    std::vector<Prefix> entry = read_extent(last_entry_, cell, extent);
+    if (entry.empty())
+      fail_entry(row.line, fmt::format("{}{}{}", last_entry_, extent == Extent::last ? "-" : "/", cell));
+    return entry;
+  }
+
+  /// Two quotes in comments look like one cell around the lines between them.
+  void check_lines_within(const Row& row) const {
+    size_t line = row.line;
+    for (size_t end = row.text.find('\n'); end != std::string_view::npos; ++line) {
+      const size_t start = end + 1;
+      end = row.text.find('\n', start);
+      if (is_entry(field_at(cells_of(row.text.substr(start, end - start)), column_.value_or(0))))
+        throw InputError(
+            "line {}: this may be an entry, or part of a cell in quotes from line {}; remove those quotes",
+            line + 1, row.line);
+    }
   }
 
   /// A spreadsheet's row begins as a comment does if its first cell is empty, or such as "#N/A".
@@ -310,14 +276,19 @@ class TableReader {
     const std::vector<std::string> words =
         absl::StrSplit(view(comment), absl::ByAnyChar("#;:, \t"), absl::SkipEmpty());
     if (words.empty()) return;
-    const bool in_header = entries_ == 0;
     // FireHOL's count of subnets is taken before or after it joins those that touch, so it proves nothing.
     const auto unique = std::ranges::find(words, "unique");
     std::uint64_t count = 0;
-    if (in_header && words[0] == "Entries" && unique != words.end() && absl::SimpleAtoi(unique[-1], &count)) {
+    if (words[0] == "Entries" && unique != words.end() && absl::SimpleAtoi(unique[-1], &count)) {
+      check_promised_addresses();
       promised_addresses_ = count;
+      promised_from_ = prefixes_.size();
     }
-    if (in_header && comment.starts_with("; Spamhaus")) awaits_end_mark_ = true;
+    if (comment.starts_with("; Spamhaus") && spamhaus_from_ != prefixes_.size()) {
+      if (awaits_end_mark_) fail_cut(kLacksEndMark);
+      awaits_end_mark_ = true;
+      spamhaus_from_ = prefixes_.size();
+    }
     if (words.size() == 1 && is_word(words[0], "EOF")) awaits_end_mark_ = false;
   }
 
@@ -332,8 +303,7 @@ class TableReader {
       const Fields names = split(heading, separator_);
       width_ = names.size() > 1 ? names.size() : fields.size();
       first_entry_column_ = find_entry(fields);
-      choose_columns(fields, names);
-      check_one_entry(row, fields);
+      choose_columns(names);
     }
     if (!column_) {
       headings_.push_back(row);
@@ -355,53 +325,33 @@ class TableReader {
     return true;
   }
 
-  void choose_columns(const Fields& fields, const Fields& names) {
+  void choose_columns(const Fields& names) {
+    Readings::Choice choice{.is_named = !wanted_column_.empty()};
     column_ = wanted_column_.empty() ? first_entry_column_ : resolve_column(names, wanted_column_);
-    for (size_t dash = 0; !column_ && dash < wanted_column_.size(); ++dash) {
-      if (wanted_column_[dash] != '-') continue;
-      extent_column_ = resolve_column(names, wanted_column_.substr(dash + 1));
-      if (extent_column_) column_ = resolve_column(names, wanted_column_.substr(0, dash));
+    std::string_view pair = wanted_column_;
+    for (const auto& [suffix, extent] : kExtentSuffixes) {
+      if (column_ || !pair.ends_with(suffix)) continue;
+      pair.remove_suffix(suffix.size());
+      choice.extent = extent;
+    }
+    for (size_t dash = 0; !column_ && dash < pair.size(); ++dash) {
+      if (pair[dash] != '-') continue;
+      choice.extents = resolve_column(names, pair.substr(dash + 1));
+      if (choice.extents) column_ = resolve_column(names, pair.substr(0, dash));
     }
     if (!column_) throw InputError("the file has no column {}", quote(wanted_column_));
-    if (extent_column_) return;
-    for (size_t column = 0; column < names.size(); ++column) {
-      if (column == *column_) continue;
-      if (is_heading(names[column], kSizeHeadings)) size_columns_.insert(column);
-      if (is_heading(names[column], kVagueSizeHeadings)) vague_size_columns_.insert(column);
-    }
-    const std::string_view first = field_at(fields, *column_);
-    const std::string_view second = field_at(fields, *column_ + 1);
-    const auto is_headed = [&](size_t offset, std::string_view headings) {
-      return is_heading(field_at(names, *column_ + offset), headings);
-    };
-    const bool by_heading =
-        is_entry(join_entry(first, second)) &&
-        (is_headed(1, kSizeHeadings) || is_headed(1, kEndHeadings) || is_headed(1, kLastHeadings));
-    if (!by_heading && !(is_entry(second) && is_network(first, second))) return;
-    extent_column_ = *column_ + 1;
-    only_heading_shows_extent_ = by_heading && second.empty();
-    const bool is_range = is_headed(0, kStartHeadings) && is_headed(1, kEndHeadings);
-    if (is_headed(1, kSizeHeadings)) needed_proof_ = Proof::start;
-    if (needed_proof_ == Proof::start || (is_range && wanted_column_.empty())) return;
-    const bool is_pair =
-        is_headed(1, " broadcast ") ||
-        ((is_headed(0, kStartHeadings) || is_headed(0, kFirstHeadings)) &&
-         (is_headed(1, kEndHeadings) || is_headed(1, kLastHeadings) || is_headed(1, kToHeadings)));
-    const bool is_bare = names.size() < 2 && wanted_column_.empty();
-    needed_proof_ = is_pair || is_bare ? Proof::network : Proof::length;
+    choice.addresses = *column_;
+    readings_.emplace(choice, names);
   }
 
-  /// A guess at the next column never widens an entry. The row itself must bear it out.
-  [[nodiscard]] bool proves_extent(const Fields& fields) const {
-    const std::string_view last = field_at(fields, *extent_column_);
-    if (needed_proof_ == Proof::none || last.empty() || is_single(last_entry_, last)) return true;
-    const std::vector<Prefix> entry = parse_list_entry(join_entry(last_entry_, last));
-    if (needed_proof_ == Proof::start)
-      return entry.empty() || entry[0].address() == parse_list_entry(last_entry_)[0].address();
-    if (entry.size() != 1) return false;
-    const std::string_view length = field_at(fields, *extent_column_ + 1);
-    return needed_proof_ == Proof::network || last.starts_with("255.") ||
-           (!is_entry(length) && entry == parse_list_entry(join_entry(last_entry_, length)));
+  /// Sets that are joined in one file are checked one by one.
+  void check_promised_addresses() const {
+    if (!promised_addresses_) return;
+    const std::uint64_t count =
+        count_addresses({prefixes_.begin() + static_cast<std::ptrdiff_t>(promised_from_), prefixes_.end()});
+    if (count != *promised_addresses_)
+      fail_cut(
+          fmt::format("its header promises {} unique addresses, and it has {}", *promised_addresses_, count));
   }
 
   static std::optional<size_t> resolve_column(const Fields& names, std::string_view wanted) {
@@ -411,48 +361,33 @@ class TableReader {
     return name == names.end() ? std::nullopt : std::optional<size_t>(name - names.begin());
   }
 
-  void check_one_entry(const Row& row, const Fields& fields) const {
-    if (!wanted_column_.empty() || fields.size() < 2) return;
-    const bool extent_is_entry = extent_column_ && is_entry(field_at(fields, *extent_column_));
-    if (std::ranges::count_if(fields, is_entry) > (extent_is_entry ? 2 : 1)) {
-      throw InputError(
-          "line {}: several columns hold addresses; name the one to use with --column, or a range's two as "
-          "in "
-          "--column 1-2",
-          row.line);
-    }
-  }
-
   std::string_view wanted_column_;
   std::vector<Row> headings_;
   std::vector<Row> early_comments_;  // until the column is known
   std::optional<size_t> column_;
-  std::optional<size_t> extent_column_;  // of the last address, netmask or prefix length
-  bool only_heading_shows_extent_ = false;
-  std::set<size_t> size_columns_;  // by their headings
-  std::set<size_t> vague_size_columns_;
-  std::map<size_t, PossibleLengths> possible_lengths_;  // by column
-  Proof needed_proof_ = Proof::none;
-  bool has_remarks_ = false;       // as in "192.0.2.1 ; why", which no spreadsheet writes
-  size_t first_entry_column_ = 0;  // in the first row
-  size_t widest_row_ = 0;
-  size_t rows_like_networks_ = 0;
-  size_t rows_unlike_networks_ = 0;
-  size_t width_ = 0;  // in cells, of the headings or else of the first row
+  std::optional<Reading> reading_;
+  std::optional<Readings> readings_;  // once the column is known
+  bool has_remarks_ = false;          // as in "192.0.2.1 ; why", which no spreadsheet writes
+  size_t first_entry_column_ = 0;     // in the first row
+  size_t width_ = 0;                  // in cells, of the headings or else of the first row
   std::string_view separator_;
   std::string_view first_row_;
   std::vector<Prefix> prefixes_;
-  size_t entries_ = 0;
   std::string_view last_entry_;
   std::optional<std::uint64_t> promised_addresses_;  // by a FireHOL header
+  size_t promised_from_ = 0;                         // in prefixes_, like the next
+  size_t spamhaus_from_ = SIZE_MAX;
   bool awaits_end_mark_ = false;
 };
 
-std::vector<Prefix> parse_table(std::string_view file, std::string_view column) {
-  TableReader reader(column);
+// A table whose addresses do not stand alone is read a second time.
+std::vector<Prefix> parse_table(std::string_view file, std::string_view column,
+                                std::optional<Reading> reading = {}) {
+  TableReader reader(column, reading);
   csv::Rows rows(file, csv::Comments::allowed);
   while (const auto row = rows.next()) reader.take(*row);
-  return std::move(reader).finish(file);
+  const std::optional<Reading> found = reader.end_rows();
+  return found ? parse_table(file, column, found) : std::move(reader).finish(file);
 }
 
 }  // namespace

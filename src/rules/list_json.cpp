@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/error.hpp"
 #include "base/json.hpp"
@@ -64,13 +65,14 @@ class Document {
 
   std::vector<Prefix> entries(std::string_view wanted) && {
     std::erase_if(fields_, [&](const auto& named) {
-      return wanted.empty() ? named.second.prefixes.empty() : !ends_in(named.first, wanted);
+      return wanted.empty() ? named.second.prefixes.empty() || is_error(named.first)
+                            : !ends_in(named.first, wanted);
     });
     if (std::ranges::all_of(fields_, [](const auto& named) { return named.second.prefixes.empty(); })) {
       if (wanted.empty()) throw InputError("the file is JSON with no array of addresses");
       throw InputError("the file has no addresses in a field {}", quote(wanted));
     }
-    if (wanted.empty()) check_one_field_a_family();
+    if (wanted.empty()) check_one_field();
     std::vector<Prefix> prefixes;
     for (const auto& [path, field] : fields_) {
       if (field.stray) {
@@ -98,11 +100,29 @@ class Document {
     std::vector<Prefix> networks;      ///< The prefixes, with the lengths that another field may give.
     std::string length_name;
     bool is_vague = false;  ///< That field's name may mean something else.
-    LengthVotes votes;
+    size_t fits = 0;        ///< Entries that make a network with it.
+    size_t misfits = 0;
   };
 
   static std::string name_of(const Path& path) {
     return quote(fmt::to_string(fmt::join(path.rbegin(), path.rend(), ".")));
+  }
+
+  static bool is_error(const Path& path) {
+    return std::ranges::any_of(
+        path, [](std::string_view name) { return is_word(name, "error") || is_word(name, "errors"); });
+  }
+
+  /// So that ip_prefix and ipv6_prefix are one.
+  static std::string without_family(const Path& path) {
+    return absl::StrReplaceAll(
+        absl::AsciiStrToLower(fmt::to_string(fmt::join(path, "."))),
+        {{"ip", ""}, {"v4", ""}, {"v6", ""}, {"4", ""}, {"6", ""}, {"_", ""}, {"-", ""}});
+  }
+
+  static bool may_be_network(std::string_view address, std::string_view size) {
+    return std::ranges::any_of(kExtents,
+                               [&](Extent extent) { return fit_of(address, size, extent) == Fit::network; });
   }
 
   /// Whether `wanted` is the path's last names, joined by dots.
@@ -156,13 +176,11 @@ class Document {
     Field& field = fields_[path_];
     add(field, text);
     const auto length = address ? length_in(object, text) : std::nullopt;
-    if (!length || is_single(text, length->text)) return;
-    const std::string joined = join_entry(text, length->text);
-    const std::vector<Prefix> entry = parse_list_entry(joined);
-    const bool is_like = length->is_vague ? is_network(text, length->text)
-                                          : entry.size() == 1 && entry[0].address() == address;
-    ++(is_like ? field.votes.like : field.votes.unlike);
-    if (is_like) field.networks.back() = entry[0];
+    if (!length || fit_of(text, length->text, Extent::length) == Fit::single) return;
+    const std::vector<Prefix> entry = read_extent(text, length->text, Extent::length);
+    const bool is_network = !entry.empty() && entry[0].address() == address;
+    ++((length->is_vague ? may_be_network(text, length->text) : is_network) ? field.fits : field.misfits);
+    if (is_network) field.networks.back() = entry[0];
     field.length_name = length->name;
     field.is_vague |= length->is_vague;
   }
@@ -171,11 +189,12 @@ class Document {
     if (object.size() > kMaxFields) throw InputError("an entry has over {} fields", kMaxFields);
     std::optional<Length> vague;
     for (const auto& [name, value] : object.items()) {
-      if (!value.is_string() && !value.is_number_unsigned()) continue;
+      if (!value.is_string() && !value.is_number()) continue;
       const std::string size = value.is_string() ? value.get<std::string>() : value.dump();
       const bool is_of_nftables = name == "len" && path_.size() > 1 && path_[1] == "prefix";
       if (is_of_nftables || is_heading(name, kSizeHeadings)) return Length{name, size, false};
-      if (is_heading(name, kVagueSizeHeadings) && !is_entry(size) && (!vague || is_network(address, size)))
+      if (is_heading(name, kVagueSizeHeadings) && !is_entry(size) &&
+          (!vague || may_be_network(address, size)))
         vague = {name, size, true};
     }
     return vague;
@@ -184,8 +203,8 @@ class Document {
   /// Only a clear name that every entry bears out will do. A host's record may name the network that it is
   /// in.
   static bool has_lengths(const Path& path, const Field& field, bool is_named) {
-    if (!field.is_vague && field.votes.unlike == 0) return true;
-    if (field.votes.suggest_lengths()) {
+    if (!field.is_vague && field.misfits == 0) return true;
+    if (field.fits > 0 && field.fits >= field.misfits) {
       throw InputError(
           "does the field {} give the size of each network in {}? If so, name it prefix_length and give each "
           "network's first address, or else remove it",
@@ -205,19 +224,23 @@ class Document {
     check_prefix_count(prefix_count_ += entry.size());
   }
 
-  void check_one_field_a_family() const {
-    for (const bool is_v4 : {true, false}) {
-      const auto in_family = [&](const Prefix& prefix) { return prefix.address().is_v4() == is_v4; };
-      std::vector<std::string> names;
-      for (const auto& [path, field] : fields_) {
-        if (names.size() < kMaxNamesShown && std::ranges::any_of(field.prefixes, in_family))
-          names.push_back(name_of(path));
-      }
-      if (names.size() > 1) {
-        throw InputError("several fields hold addresses ({}); name one with --column",
-                         fmt::join(names, ", "));
-      }
+  /// Or one for each family.
+  void check_one_field() const {
+    std::set<std::string> meanings;
+    std::array<size_t, 2> of_family{};
+    std::vector<std::string> names;
+    for (const auto& [path, field] : fields_) {
+      meanings.insert(without_family(path));
+      for (const bool is_v4 : {true, false})
+        of_family[is_v4 ? 0 : 1] +=
+            std::ranges::any_of(field.prefixes,
+                                [&](const Prefix& it) { return it.address().is_v4() == is_v4; })
+                ? 1
+                : 0;
+      if (names.size() < kMaxNamesShown) names.push_back(name_of(path));
     }
+    if (meanings.size() > 1 || std::ranges::max(of_family) > 1)
+      throw InputError("several fields hold addresses ({}); name one with --column", fmt::join(names, ", "));
   }
 
   static constexpr size_t kMaxNamesShown = 12;

@@ -11,7 +11,7 @@ namespace seawall::rules {
 bool is_json_list(std::string_view file);
 
 /// A document's entries are the addresses in its arrays, at any depth. `field` names the field that holds
-/// them, and is needed only if several hold addresses of one family. Throws InputError.
+/// them, and is needed only if several hold addresses, other than one for each family. Throws InputError.
 std::vector<Prefix> parse_json_list(std::string_view file, std::string_view field);
 
 }  // namespace seawall::rules
