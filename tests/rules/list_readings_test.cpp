@@ -65,7 +65,7 @@ TEST(ListReadings, EachOfSeveralJoinedFilesMustBeWhole) {
 
 TEST(ListReadings, QuotesInCommentsSwallowNoEntry) {
   for (const std::string before : {"11.0.0.2 ", ""})
-    EXPECT_THAT(outcome("11.0.0.1\n" + before + ";\"cards,\n11.0.0.3 ;mail\n" + before + ";of May\"\n"),
+    EXPECT_THAT(outcome(fmt::format("11.0.0.1\n{0};\"cards,\n11.0.0.3 ;mail\n{0};of May\"\n", before)),
                 HasSubstr("line 3"));
 }
 
@@ -129,8 +129,8 @@ TEST(ListReadings, RandomPrefixesInEveryDialectReadBackExactlyOrByAnOptionThatTh
     const bool has_id = random.chance(0.3);
     const bool has_gap = random.chance(0.3);
     const auto row = [&](const std::string& id, const std::string& first, const std::string& extent) {
-      return (has_id ? id + separator : "") + first + separator +
-             (has_gap ? std::string("ZZ") + separator : "") + extent + "\r\n";
+      return fmt::format("{1}{2}{0}{3}{4}\r\n", separator, has_id ? id + separator : "", first,
+                         has_gap ? fmt::format("ZZ{}", separator) : "", extent);
     };
     std::string file = random.chance(0.7)
                            ? row("id", pick(std::array{"ip", "start", "network"}), pick(dialect.headings))
