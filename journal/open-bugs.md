@@ -11,10 +11,9 @@
 | Keys | A client that has paid behind a declining redirect, and starts again, [gets 422](bugs/ledger/chain-advises-a-new-key.md) if a fault lost that redirect's trace alone |
 | Keys | A claim that was already sent when the links failed can get `key_held` without a majority's word. A lost key's name is lost if a voter's disk fills while it is down |
 | Keys | For a key of 0.4.0 without its note, `resolve-all` searches for redirects for 3 s, or through 100,000, at upgraded voters. If it misses one, a retry runs one retention after the loss. A site that 0.4.0's `init` deleted is not awaited |
-| Keys | A client that paid behind a redirect can get 422 if [the redirect led between hosts that then moved](bugs/ledger/redirect-outlives-its-use.md), or was replayed just as it expired. In a partition, an answered key can read `key_outcome_lost` until it heals |
+| Keys | A client that paid behind a redirect can get 422 if the redirect was replayed just as it expired, or if an operator supplied its response and [the hosts then moved](bugs/ledger/redirect-outlives-its-use.md). In a partition, an answered key can read `key_outcome_lost` until it heals |
 | Keys | A detoured request with a long body can [meet its own claim](bugs/ledger/detour-meets-its-own-claim.md), and get `key_running` |
 | Rules | An old store can overwrite a backup or export if no node that reports has the last change. A sound one refuses them until `rules resume` in two cases that the known issues name |
-| Rules | A change of a limit's number starts its count afresh |
 | Refusals | A gateway that loses long packets to the other gateways keeps taking clients, who wait over 5 s. With the controllers cut from the gateways, status says that new clients find no room while all pay |
 | Restarts | A shard parses a changed CA file on its loop. A profile that is damaged while a restart waits still ends the successor |
 | Rules | Every withheld response writes a warning, without a limit. A rule may name a service that does not exist |

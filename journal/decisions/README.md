@@ -25,6 +25,10 @@ Each decision is current unless it is marked as superseded.
 - [One search for a request's key](ledger/one-search-for-keys.md)
 - [Nothing is said of a key until the voters have stored it](ledger/stored-before-believed.md)
 - [Double charges without a fix](ledger/double-charges-without-a-fix.md)
+- [Which of a key's attempts decides](ledger/ordering-attempts.md)
+- [An equal request under another certificate](ledger/renamed-certificates.md)
+- [When a claim ends](ledger/silence-ends-no-claim.md)
+- [Waiting after a reboot](ledger/waiting-after-a-reboot.md)
 
 ## The cap and fair admission
 
@@ -68,6 +72,8 @@ Each decision is current unless it is marked as superseded.
 - [One outcome for HTTP and gRPC](proxy/one-outcome.md)
 - [One table of servers](proxy/one-table-of-servers.md)
 - [What a restart waits for](proxy/what-a-restart-waits-for.md)
+- [No word of a server frees a request that was sent](proxy/no-word-frees-a-sent-request.md)
+- [When servers read a request in different ways](proxy/one-reading.md)
 
 ## Hiding addresses
 
@@ -97,6 +103,7 @@ Each decision is current unless it is marked as superseded.
 - [Survival before the reset](flows/survival-before-the-reset.md)
 - [TCP in user space, until something goes wrong](flows/tcp-in-user-space.md)
 - [When a site dies](flows/when-a-site-dies.md)
+- [Throttling junk on a connection's ports](flows/throttles.md)
 
 ## The packet filter
 
@@ -135,6 +142,7 @@ Each decision is current unless it is marked as superseded.
 - [The lease and the acknowledgement](rules/rule-lease.md)
 - [The independent check's reports on lossy links](rules/rule-reports-on-lossy-links.md)
 - [Getting rule changes through the store](rules/rule-throughput.md)
+- [Whose word clears a restarted store](rules/whose-word-clears-a-store.md)
 
 ## The controllers' store
 
@@ -152,6 +160,7 @@ Each decision is current unless it is marked as superseded.
 - [One cipher class for the mesh and for TLS records](mesh/one-aead.md)
 - [Everything between nodes is sealed UDP on one port](mesh/one-udp-transport.md)
 - [Fewer shards and longer turns in a large mesh](mesh/turns-in-a-large-mesh.md)
+- [Revocations at a node whose files lack them](mesh/revocations-only-grow.md)
 
 ## Commands, status and alerts
 

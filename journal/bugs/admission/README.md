@@ -57,6 +57,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [One address took every WebSocket](one-source-takes-all-websockets.md)
 - [One address's slow uploads had others refused](one-source-uploads-hold-the-cap.md)
 - [An orphan whose port was shared held its permits](orphans-with-a-shared-port-hold-permits.md)
+- [A node took its own pause for its peers' silence](own-pause-taken-for-silence.md)
 - [A partner was evicted first](partner-evicted-first.md)
 - [A partner was refused at `max_rps` while strangers were served at other gateways](partner-gets-only-an-even-part.md)
 - [Partners had no priority at a service's or a route's limit](partners-at-a-services-limit.md)
@@ -70,6 +71,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [During a rename, passthrough connections go to an origin without a server](renamed-links-go-to-a-closed-origin.md)
 - [Renaming an origin while adding a gateway passed its cap](renamed-origin-passes-its-cap.md)
 - [Replacing a gateway doubled the cap](replaced-gateway-doubles-cap.md)
+- [A frozen server got more than its cap after its only gateway was replaced](replaced-lone-gateway.md)
 - [Replays shut the door of an idle origin](replays-shut-the-door.md)
 - [A site that restarted during an overload reset partners for up to 10 s](restarted-site-forgets-partners.md)
 - [Three origins refused a burst that one or two would serve](second-host-refuses-a-short-burst.md)

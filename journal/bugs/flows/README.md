@@ -14,13 +14,16 @@ A deadline took a slow client for a dead one, or news of an old connection was a
 - [Late acknowledgements reset healthy downloads](late-acks-reset-download.md)
 - [An old claim that came late reset a healthy connection](late-rival-resets-silent-client.md)
 - [Late segments of an upload reset moved connections](late-upload-segments-reset.md)
+- [A shard without a spare socket never repeated a lost FIN](lost-fin-is-never-repeated.md)
 - [Clients whose flow no site knew hung](lost-flows-hang.md)
 - [One lost packet hung a client that waits for a greeting](lost-handshake-hangs-a-listening-client.md)
 - [Sites dropped the connections of a service that had been moved or removed](moved-service-flows-dropped.md)
 - [Moving or removing a service left its connections hanging](moved-service-hangs.md)
+- [New clients were sent by a path that was known to lose long packets](new-clients-take-a-narrow-path.md)
 - [A reused port waited for a retransmission](new-cookie-just-below-the-old.md)
 - [Nudges failed clients that read ICMP errors](nudges-read-as-errors.md)
 - [An old flow kept a dead gateway's client from its reset](old-flow-keeps-reset-from-new.md)
+- [One connection could fill an origin's line](one-connection-fills-the-origins-line.md)
 - [A shard whose supervisor had died could exit before its last response arrived](orphaned-shard-exits-before-its-last-response.md)
 - [A pause of the client's own network reset its upload](own-pause-resets-upload.md)
 - [A paused reader with a small buffer was reset in a move](paused-reader-dies-in-a-move.md)
@@ -33,7 +36,9 @@ A deadline took a slow client for a dead one, or news of an old connection was a
 - [A reused port at another gateway hung after 134 MB](reused-port-hangs.md)
 - [A restarted site reset healthy connections on reused ports](reused-port-reset-after-restarts.md)
 - [A reused port was reset when its first segments were reordered](reused-port-reset-by-old-flow.md)
+- [A handshake on reused ports hung while silent ones had all the room](reused-ports-wait-for-room.md)
 - [A site that missed a hand-over reset the connections that were handed over](site-that-misses-a-hand-over.md)
+- [A site that woke reset the clients of a living gateway](site-that-wakes-resets-the-living.md)
 - [A download on a slow line was reset every time](slow-line-download-reset.md)
 - [A steady upload on a slow line was reset](slow-link-reset.md)
 - [Paths with an MTU under 1,064 carried no answer when ICMP was lost](small-mtu-black-hole.md)

@@ -7,6 +7,7 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [An origin's address left in archives](address-in-an-archive.md)
 - [An address passed in base64](address-in-base64.md)
 - [An origin's address left in xz and bzip2 files](address-in-xz-or-bzip2.md)
+- [An address passed beside some neighbours](addresses-beside-rare-neighbours.md)
 - [An archive passed behind one that was cut short](archive-behind-a-cut-one.md)
 - [An archive passed in a stream of gRPC messages](archive-in-grpc-messages.md)
 - [An address in an archive could be read in ranges](archive-read-in-ranges.md)
@@ -26,8 +27,10 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [Compressed gRPC messages were searched in one step](compressed-messages-in-one-step.md)
 - [A WebSocket's control frames waited behind a fragment](control-frame-waits.md)
 - [An address passed in base64 or UTF-16 within base64](encodings-within-base64.md)
+- [An event was held back because its text began like zlib](event-taken-for-zlib.md)
 - [A long deflate block was cut](fast-gzip-download-is-cut.md)
 - [A flushed br stream was cut](flushed-br-is-cut.md)
+- [An address passed in base64 that a calendar had folded](folded-base64.md)
 - [Masking broke the framing of Connect and gRPC-Web JSON](framed-json-loses-its-lengths.md)
 - [A gRPC message that ended in an id waited for the next](grpc-message-held-back.md)
 - [A message of a grpc-web-text stream waited for the next](grpc-web-text-waits.md)
@@ -45,6 +48,7 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [A gRPC message that began like an archive waited for the next](message-like-an-archive-held-back.md)
 - [More spellings of an address passed](more-forms-leak.md)
 - [A server with a host name was not hidden](named-server-is-not-hidden.md)
+- [A nested message of gRPC leaked an address, or lost a tag to a mask](nested-message-that-begins-like-text.md)
 - [Symfony's downloads could not be resumed](no-range-without-an-etag.md)
 - [An address left in a PDF's octal escapes](octal-escapes-in-a-pdf.md)
 - [`X-Original-Format` did not reach the application](original-format-field-is-removed.md)
@@ -54,6 +58,7 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [Large br responses that are fetched together are cut](parallel-br-reports-are-cut.md)
 - [An address passed in a PDF's Unicode string](pdf-octal-escapes.md)
 - [An address passed in a PDF's octal escapes](pdf-octal-strings.md)
+- [The parts of an upload by POST were all written at offset 0](posted-range.md)
 - [Protobuf's tags and lengths were read as digits](protobuf-neighbour-bytes.md)
 - [A random id cost a payment its response](random-id-is-taken-for-an-archive.md)
 - [A range of a protocol buffer showed what the whole body hid](range-of-protobuf.md)
@@ -64,9 +69,11 @@ These fall on two sides. An address passed in an encoding that was not searched,
 - [A few hundred small requests took a gateway out](repeated-archive-takes-a-gateway-out.md)
 - [Answers from the ledger were not searched](replays-are-not-searched.md)
 - [A resumed download was silently corrupt](resumed-download-is-corrupt.md)
+- [A masked download was resumed at the wrong offset, again](resumed-download-without-validators.md)
 - [A resumed download was joined two bytes off](resumed-file-is-shifted.md)
 - [A sentence in a binary body let an address through](sentence-taken-for-a-length.md)
 - [An application on a gateway's host could show its public address](shared-host-public-address.md)
+- [A mask moved the bytes of a protocol buffer, and an amount read as 0](shortened-protobuf.md)
 - [One address could make every payment late with ranges of two bytes](skipped-bytes-are-free.md)
 - [A mask spoilt an uncompressed ZIP entry within a gRPC message](stored-entry-in-grpc.md)
 - [Open streams kept the old addresses after a reload](streams-keep-old-hidden-list.md)

@@ -11,4 +11,5 @@ In these the fault lay in a test, a judge or a scenario.
 - [The independent check's server took a reset for an end](server-takes-a-reset-for-an-end.md)
 - [Withheld cores fail the tests that measure a rate (open)](stolen-cores-fail-the-use-of-the-cap.md)
 - [A flaky test: a stopped application answered](stopped-test-server-loses-its-port.md)
+- [Tests stalled each other, and the emulator crashed its guest](tests-stalled-each-other.md)
 - [Three shipped scenarios break promise 5](timeouts-in-three-scenarios.md)

@@ -7,6 +7,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Going down to one seat lost stored answers](answers-lost-on-shrinking.md)
 - [Answers that came after a change of voters were lost](answers-lost-on-voter-change.md)
 - [The controller waived the promise by itself](automatic-waiver.md)
+- [Deleting an awaited site ended the wait](awaited-site-is-given-up.md)
 - [Repeats of large answers aborted the gateways](big-replays-crash-voters.md)
 - [Blank keepers vouched for a snapshot](blank-keepers-vouch-for-a-snapshot.md)
 - [A retry ran again without the names of its first certificate](certificates-keys-cannot-be-found.md)
@@ -16,7 +17,9 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A chain of redirects that led back ran twice once its first answer had expired](chain-runs-twice-as-it-expires.md)
 - [A changed retry of a redirected request ran again](changed-retry-follows-a-redirect.md)
 - [Adding or removing `client_ca` forgot every key](client-ca-forgets-keys.md)
+- [A controller returned with its old profile](controller-returns-with-its-old-profile.md)
 - [A fresh copy of an export from just before a loss freed a charged key](copied-export-frees-charged-key.md)
+- [The retry of a redirected payment was told that its response was not kept](copy-of-a-redirect-leads.md)
 - [A cut-off gateway refused a request whose key it could not free](cut-off-gateway-refuses-amid-a-claim.md)
 - [A cut-off region keeps announcing, and its clients cannot pay](cut-off-region-keeps-announcing.md)
 - [Keys that an export had cut short or encoded were freed](cut-or-encoded-keys-freed.md)
@@ -53,6 +56,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A full disk erased the names of lost keys](full-disk-erases-names-of-lost-keys.md)
 - [A full disk erased the names of lost keys](full-disk-erases-notes.md)
 - [A full ledger disk never recovered](full-disk-never-recovers.md)
+- [Gateways lost their last second unnoticed](gateways-lose-their-last-second.md)
 - [A retry ran again under other `key_headers`](key-headers-change-unseen.md)
 - [A renamed certificate's retry runs again across a change of `account_header`](key-pair-across-a-change-of-account.md)
 - [A `ledger.key` that was replaced during the upgrade ran every paid key again](key-replaced-in-the-upgrade.md)
@@ -62,11 +66,13 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Shrinking to one voter dropped the only good copies of answers](last-voter-lacks-answers.md)
 - [A cut-off gateway's error displaced an operator's answer](late-error-displaces-a-resolution.md)
 - [A cut-off gateway's error displaced the answer that an operator had supplied](late-error-displaces-supplied-answer.md)
+- [A first attempt's late error hid the retry that was charged](late-error-hides-a-charged-retry.md)
 - [Without a majority, a keyed request was refused only after 3 s](late-refusal-without-a-majority.md)
 - [A `resolve` that was read late freed a later attempt](late-resolve-frees-a-later-attempt.md)
 - [A ledger command failed while payments ran](ledger-command-trusts-an-old-report.md)
 - [`ledger.key` stayed in a profile whose name got another role](ledger-key-stays-in-profile.md)
 - [A rate limiter's 429 to a repeat hid a lost outcome](limited-repeat-hides-a-lost-outcome.md)
+- [Two documented limits of keys were smaller than stated](limits-counted-other-things.md)
 - [`ledger lost` left out keys while returning gateways copied](list-omits-keys-while-voters-copy.md)
 - [A certified payment ran again at a default service without `client_ca`](listed-hosts-footprints-are-not-sought.md)
 - [Clients that resolved a `Location` otherwise than libcurl got 422](location-is-resolved-otherwise.md)
@@ -75,6 +81,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Responses between 32 KiB and 1 MiB were thrown away](long-answers-are-rationed.md)
 - [A look-alike stood for the last success, and a charged key was freed](look-alike-stands-for-the-last-success.md)
 - [One of several voters never took back the answers that it had lost](lost-answers-stay-lost.md)
+- [`ledger lost` left out most keys while older ones expired](lost-list-ends-at-a-short-page.md)
 - [`ledger lost` left out keys while returning gateways copied](lost-list-is-short-while-voters-copy.md)
 - [Resolving later keys keeps an edit's `former_` lines needed](marks-renew-each-other.md)
 - [A client that had paid under a certificate was told to use a new key](mismatch-hides-a-footprint.md)
@@ -91,8 +98,11 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [An old roster passed the check of a replaced store](old-roster-passes-unnoticed.md)
 - [One source's long responses erase those of others](one-source-erases-stored-responses.md)
 - [One voter's stale error decided a key](one-voters-error-decides.md)
+- [A lost payment was repeated at another origin that had taken its origin's name](origin-name-passes-to-another.md)
 - [Acknowledged payments ended as lost when a lone gateway's supervisor died](orphaned-shards-lose-outcomes.md)
 - [The retry of a charged payment was told that nothing ran](paid-key-is-told-nothing-ran.md)
+- [Lost outcomes lost their names when a voter was paused](pause-expires-notes.md)
+- [A placeholder for a token took a response to a stranger](placeholder-reads-anothers-response.md)
 - [A pooled client stayed at a gateway that had lost the ledger](pooled-client-stays-at-cut-off-gateway.md)
 - [A keyed PUT could not follow a 301 or 302](put-cannot-follow-a-302.md)
 - [With quoted keys, a true export freed nothing](quoted-keys-date-no-export.md)
@@ -104,17 +114,21 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [The recipe freed charged payments that were lost under 0.1.0](recipe-frees-keys-of-old-release.md)
 - [The recipe for lost outcomes freed charged payments whose keys it misread](recipe-misreads-exports.md)
 - [One merchant's row resolved another's key](recipe-takes-other-merchants-key.md)
+- [A client that paid behind a redirect between moved hosts got 422](redirect-between-moved-hosts.md)
 - [A payment behind a redirect ran again before its retention had passed](redirect-expires-before-its-follower.md)
 - [A client that paid behind a redirect from before a move got 422](redirect-outlives-its-use.md)
+- [A payment could not follow a redirect that only removed dot segments](redirect-to-the-clean-path.md)
 - [Redirects that lead back to an earlier URL](redirects-that-lead-back.md)
 - [A refusal used up its key, and a new key got a conflict](refusal-outruns-its-release.md)
 - [`init` missed a rename when another service took the name](rename-passes-init.md)
+- [A retry under a wholly renamed certificate ran twice](renamed-certificate-runs-twice.md)
 - [A client that paid behind a redirect under a new name is told to use a new key](renamed-follower-gets-a-mismatch.md)
 - [Renaming a retired origin gave it its vote back](renamed-origin-regains-its-vote.md)
 - [A repeat made an answered key look lost](repeat-loses-an-answered-key.md)
 - [`repeat_lost` sent one application's lost payments to another](repeat-lost-crosses-services.md)
 - [`repeat_lost` ran another request under a lost key](repeat-lost-runs-other-requests.md)
 - [An application's "in progress" became a payment's answer](repeat-lost-stores-in-progress.md)
+- [A lost request was repeated more than eight times](repeats-that-get-409-are-not-counted.md)
 - [A payment ran twice after a cut-off gateway was started again on another host](replaced-host-sends-a-freed-request.md)
 - [A payment ran twice after its gateway was started on another host](replaced-host-still-sends.md)
 - [Paid keys run again when a recovered store has an old roster](replaced-store-seats-stale-voters.md)
@@ -143,6 +157,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [The manual's script freed an equal key of another service](script-ignores-the-service.md)
 - [A second new name was not claimed in its old scope](second-name-is-only-looked-up.md)
 - [A second rename within the retention passed `init`](second-rename-passes-init.md)
+- [A controller with a shorter retention let payments run twice](shorter-retention-at-one-node.md)
 - [`ledger show` called a paid key unused](show-calls-a-paid-key-unused.md)
 - [`ledger show` called a paid key unused](show-calls-a-typed-key-unused.md)
 - [`ledger show` called a payment answered that never ran](show-reports-a-neighbours-key.md)
@@ -169,3 +184,4 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Two services' equal keys clashed for a retention after an upgrade](upgrade-makes-services-clash.md)
 - [A gateway with another mesh's disk stopped the ledger](used-disk-stops-the-ledger.md)
 - [A key ran twice because its UUID stood beside a hex letter](uuid-beside-a-hex-letter.md)
+- [A gateway that woke after a retention sent payments again, or replaced newer receipts](waking-gateway-outlives-its-claims.md)

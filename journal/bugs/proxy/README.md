@@ -44,8 +44,10 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [Excess streams waited 10 s](excess-streams-wait.md)
 - [The gateway's `Expect` broke applications that had worked](expect-breaks-applications.md)
 - [Payments became lost outcomes long after a standby had taken over](failover-strands-payments.md)
+- [`Transfer_Encoding` smuggled requests into eventlet](framing-with-an-underscore.md)
 - [A stopped worker hung its clients, and `status` was content](frozen-worker.md)
 - [A gateway stood still while its host changed links or namespaces](gateway-waits-for-the-network-lock.md)
+- [A payment was sent again after a GOAWAY, and charged twice](goaway-was-believed.md)
 - [Every gRPC error was taken for a success](grpc-errors-taken-for-success.md)
 - [A detoured answer was cut after 5 s of silence if its client had half-closed](half-close-cuts-a-detoured-answer.md)
 - [A keyed gRPC call without a client is cancelled at 1 MiB, and counts as answered](half-done-call-counts-as-answered.md)
@@ -54,6 +56,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [An application that forces HTTPS always passed its health check](health-check-redirected-to-https.md)
 - [A slow compressed answer got 504, but only on a detour](held-answer-times-out-on-a-detour.md)
 - [A restart reset a busy HTTP/2 connection](hold-blocked-the-streams-it-waited-for.md)
+- [A `Host` in square brackets got past `client_ca`](host-in-brackets.md)
 - [A half-closed link, or a client that read nothing, held a restart for 11 minutes](idle-clients-hold-up-restart.md)
 - [A burst crossed the idle close of an HTTP/2 server that sends no GOAWAY](idle-close-without-goaway.md)
 - [Java 17 fails its open requests when a gateway drains](java-fails-requests-at-a-goaway.md)
@@ -74,6 +77,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [Open connections kept a renamed service's old name](open-connection-keeps-old-name.md)
 - [A flood with an empty key was never slowed, and no rule could refuse it](own-answers-pass-rules-and-counts.md)
 - [A client that read nothing was sometimes kept 13 s too long](own-buffer-taken-for-progress.md)
+- [An operator's own proxy sent a payment twice](own-proxy-repeats-a-payment.md)
 - [A closed socket still delivered its payment](paid-twice-from-closed-socket.md)
 - [After one refusal, an HTTP/2 connection's requests waited for its download](payment-behind-a-refusal-waited-for-a-download.md)
 - [A gateway was ready before its first health check](ready-before-the-first-health-check.md)
@@ -99,16 +103,22 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A sick server got payments, and its errors were stored](sick-server-gets-payments.md)
 - [A host that woke after the retention ran acknowledged payments again](sleeping-host-runs-old-detours.md)
 - [One slow client kept a stopping gateway shut for 11 minutes](slow-client-holds-last-stage.md)
+- [Payments on a long detour were refused as over an idle cap](slow-detour-taken-for-a-shortage.md)
 - [A unary gRPC call was overtaken by the next one](slow-unary-call-is-overtaken.md)
 - [A slow upload was taken for a silent controller](slow-upload-taken-for-silence.md)
 - [One address could fill a worker with small bodies](small-bodies-fill-memory.md)
 - [Small departures from the manual's HTTP](small-http-departures.md)
+- [A space before a colon in a response lost a receipt](space-before-a-colon.md)
 - [A stalled disk froze a gateway](stalled-disk-freezes-gateway.md)
 - [An upload that stalled beside a stream was kept](stalled-upload-beside-stream.md)
+- [A handler that acted on the start of a cut upload ran again](start-of-a-cut-upload-ran-twice.md)
 - [A status over 599 from an HTTP/2 application crashed the shard](status-over-599-crashed-a-shard.md)
 - [An upload that the application reads steadily gets 504](steadily-read-upload-times-out.md)
+- [Stopping a gateway dropped a body that its application had accepted](stop-drops-accepted-bodies.md)
+- [A stranger inherited another client's NTLM login](stranger-inherits-a-login.md)
 - [One client got another's answer after a HEAD or a 204](stray-body-answers-next-client.md)
 - [A stream overtook an upload](stream-overtakes-upload.md)
+- [A client read a success, and the application lacked the body](success-left-before-its-body.md)
 - [A session ticket held up a newcomer's refusal for 12 s](ticket-holds-up-the-first-answer.md)
 - [One address shuts out new clients with DATA frames of one byte](tiny-data-frames-are-free.md)
 - [A gRPC upload ran again after its token expired half way](token-expires-amid-an-upload.md)
@@ -116,6 +126,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A reload took out a server that has a process for each connection](trial-pins-a-servers-processes.md)
 - [Behind a proxy, an unread body spoiled another route's payment](unread-body-behind-a-proxy-spoils-other-routes.md)
 - [An answer that left a 200 KB body unread was not stored](unread-body-loses-its-answer.md)
+- [An unread body ran as further requests, past the rules, the ledger and the cap](unread-body-runs-as-requests.md)
 - [A body that a handler left unread spoiled another client's payment](unread-body-spoils-the-next-request.md)
 - [An upgrade from 0.4.0 waited for other origins' names](upgrade-waits-for-other-origins-names.md)
 - [Uploads that got 204 used up the gateway's ports](uploads-use-up-ports.md)
@@ -127,3 +138,4 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [WebSockets that came and went used up the gateway's ports](websockets-use-up-ports.md)
 - [An upload that was wholly sent was overtaken](whole-upload-was-overtaken.md)
 - [A sick application counts as healthy behind a wildcard certificate](wildcard-hides-sickness.md)
+- [A keyed event stream that was withheld midway fell silent](withheld-stream-falls-silent.md)

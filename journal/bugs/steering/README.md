@@ -44,6 +44,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [Renaming a neighbour lifted its pin](renamed-neighbour-loses-its-pin.md)
 - [A renamed site took over the drain of its name's last bearer](renamed-site-inherits-a-drain.md)
 - [A site's restart was booked as a flap](restart-counts-as-flap.md)
+- [A restored plan drained the last site](restore-drains-the-last-site.md)
 - [The posture came back into a flood that was still there](restore-under-flood-strands-link.md)
 - [A site that was down while a service was added became a black hole for it](returning-site-lacks-a-service.md)
 - [With sFlow every 20 s, a flood was seen 20 s late](sflow-blinds-planner.md)

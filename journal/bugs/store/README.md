@@ -4,6 +4,7 @@ An empty, old or foreign disk was taken for the current one, or a hung etcd was 
 
 - [A gateway with an empty disk cleared an empty store](blank-gateway-clears-empty-store.md)
 - [Two empty controllers made a stale third the store](blank-majority-revives-a-stale-store.md)
+- [Can a learner in etcd's snapshot stop a resume?](can-a-learner-stop-a-resume.md)
 - [A command to a new, empty store was confirmed and then lost](command-lost-with-an-empty-store.md)
 - [Five distant controllers resume a large store slowly (open)](five-distant-controllers-resume-slowly.md)
 - [Old disks overwrote a forced store](forced-store-overwritten.md)
