@@ -19,6 +19,7 @@ class Partners {
   }
   /// The addresses that are in both.
   [[nodiscard]] Partners shared_with(const Partners& other) const;
+  [[nodiscard]] const rules::PrefixSet& prefixes() const { return prefixes_; }
   [[nodiscard]] Version version() const { return version_; }
   [[nodiscard]] const std::string& message() const { return message_; }
   [[nodiscard]] std::uint64_t digest() const { return digest_; }

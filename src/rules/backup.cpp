@@ -111,26 +111,38 @@ Edit read_backup(std::string_view file, std::time_t unix_time) {
   return edit;
 }
 
-Recovery add_served(Edit& restore, const Pages& served) {
+Recovery add_served(Edit& restore, const Pages& served, const PrefixSet& partners) {
   const auto key = [](const Record& record) { return std::tie(record.rule.match, record.request); };
-  std::vector<std::reference_wrapper<const Record>> sorted(restore.records.begin(), restore.records.end());
+  std::vector<std::reference_wrapper<Record>> sorted(restore.records.begin(), restore.records.end());
   std::ranges::sort(sorted, {}, key);
-  const ListId list{
-      static_cast<std::uint16_t>(std::ranges::find(restore.lists, kRecoveredList) - restore.lists.begin())};
+  const auto number_of = [&](std::string_view name) {
+    const auto index = std::ranges::find(restore.lists, name) - restore.lists.begin();
+    if (index == std::ssize(restore.lists)) restore.lists.emplace_back(name);
+    return ListId{static_cast<std::uint16_t>(index)};
+  };
   Recovery recovery;
   std::vector<Record> kept;
   PageReader reader(served.pages);
   while (const Record* record = reader.next()) {
-    const auto alike = std::ranges::equal_range(sorted, key(*record), {}, key);
-    const auto covers = [&](const Record& saved) {
-      return saved.rule == record->rule && (saved.expires == 0 || record->expires != 0);
-    };
-    if (std::ranges::any_of(alike, covers)) continue;
-    if (record->expires == 0) kept.push_back({{.rule = record->rule}, list, 0, {}, record->request});
-    recovery.transient += record->expires != 0 && record->rule.action != Action::allow ? 1 : 0;
+    const Rule& rule = record->rule;
+    const bool is_partner = rule.action == Action::allow && !record->request &&
+                            rule.match.conditions.is_any() &&
+                            partners.container_of(rule.match.source) == rule.match.source;
+    bool is_saved = false;
+    for (Record& saved : std::ranges::equal_range(sorted, key(*record), {}, key)) {
+      is_saved |= saved.rule == rule && (saved.expires == 0 || record->expires != 0) &&
+                  (!is_partner || restore.lists[saved.list.value] == kProtectedList);
+      // A block behind a count may only be suspended.
+      saved.remove |= record->expires == 0 && rule.action != Action::count && precedes(saved.rule, rule);
+    }
+    if (is_saved) continue;
+    if (record->expires == 0)
+      kept.push_back(
+          {{.rule = rule}, number_of(is_partner ? kProtectedList : kRecoveredList), 0, {}, record->request});
+    recovery.transient += record->expires != 0 && rule.action != Action::allow ? 1 : 0;
   }
   recovery.kept = kept.size();
-  if (!kept.empty() && list.value == restore.lists.size()) restore.lists.emplace_back(kRecoveredList);
+  recovery.replaced = std::erase_if(restore.records, [](const Record& record) { return record.remove; });
   restore.records.insert(restore.records.end(), kept.begin(), kept.end());
   return recovery;
 }

@@ -26,11 +26,13 @@ constexpr std::string_view kRecoveredList = "recovered";
 
 struct Recovery {
   size_t kept = 0;
+  size_t replaced = 0;   ///< Of the backup's, which would outrank the rules that have taken their place.
   size_t transient = 0;  ///< Their lifetimes are unknown, so they are left out.
 };
 
-/// Adds the rules that the sites were `served` and that a restore lacks to it, in kRecoveredList.
-Recovery add_served(Edit& restore, const Pages& served);
+/// Adds the rules that the sites were `served` and that a restore lacks to it. Those of `partners` go into
+/// kProtectedList, and the others into kRecoveredList.
+Recovery add_served(Edit& restore, const Pages& served, const PrefixSet& partners);
 
 constexpr const char* kCompressedBackupType = "application/zstd";
 /// As zstd, so that one call can carry it.

@@ -245,6 +245,27 @@ TEST_F(BookTest, WhileTheClientsAreUnknownOnlyAFewHostsMayBeCutOff) {
   EXPECT_FALSE(is_early("10.0.0.0/24", true));
 }
 
+TEST_F(BookTest, ARestoreWithTheServedRulesServesTheLastingOnesAgain) {
+  std::vector<Pages> log;
+  const auto logged = [&](const std::string& list, std::string_view text) {
+    log.push_back(change(list, text).applied.served);
+  };
+  logged("a", "allow 10.0.0.1\nlimit 5 10.0.0.2\n10.1.0.1\nallow requests path /a");
+  Edit restore = read_backup(write_backup(book, 0));
+  logged("a", "10.0.0.1\nlimit 9 10.0.0.2\n10.0.0.3\ndrop requests path /a");
+  logged("protected", "allow 10.1.0.0/16");
+  const Pages lasting = merge(std::array<const Pages*, 3>{log.data(), &log[1], &log[2]});
+  logged("abusers", "10.0.0.4 for 1h");
+
+  const Recovery recovery =
+      add_served(restore, merge(std::array<const Pages*, 2>{&lasting, &log[3]}), book.partners());
+  EXPECT_EQ(recovery.replaced, 3);
+  EXPECT_EQ(recovery.transient, 1);
+  Book restored;
+  EXPECT_EQ(lines(restored.edit(restore, {}).applied.served), lines(lasting));
+  EXPECT_EQ(restored.partners().outermost(), book.partners().outermost());
+}
+
 TEST_F(BookTest, ABackupOfTheLongestLifetimeCanBeRead) {
   change("b", "10.0.0.1 for 3650d");
   EXPECT_EQ(read_backup(write_backup(book, world.now)).records.at(0).expires, kLongestLifetime);

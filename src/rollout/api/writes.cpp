@@ -187,14 +187,19 @@ void clear(const Call& call) {
 }
 
 /// What the sites enforce may be newer than the backup.
-void recover_rules(Edit& restore, const std::optional<rules::Pages>& served,
+void recover_rules(Edit& restore, const std::optional<wire::Served>& served,
                    std::vector<std::string>& warnings) {
   if (!served) return warnings.push_back(kNoCopy);
-  const auto [kept, transient] = rules::add_served(restore, *served);
-  if (kept > 0) {
+  const Partners partners = Partners::from_message(as_bytes(served->partners())).value_or(Partners());
+  const auto [kept, replaced, transient] =
+      rules::add_served(restore, {{served->pages().begin(), served->pages().end()}}, partners.prefixes());
+  if (replaced > 0)
     warnings.push_back(
-        fmt::format("{} rules that the sites enforce are not in the backup, and are kept in the list '{}'",
-                    kept, rules::kRecoveredList));
+        fmt::format("{} of the backup's rules were replaced since, and are left out", replaced));
+  if (kept > 0) {
+    warnings.push_back(fmt::format(
+        "{} rules that the sites enforce are not in the backup, and are kept in the list '{}' or '{}'", kept,
+        rules::kRecoveredList, rules::kProtectedList));
   }
   if (transient > 0)
     warnings.push_back(fmt::format("{} expiring rules that are not in it are lifted", transient));
@@ -214,7 +219,7 @@ void restore(const Routes& routes, const std::shared_ptr<Upload>& upload, const 
   }
   const Reply reply(call);
   Submission submission = make_submission(call, kRestore);
-  const auto served = std::make_shared<std::optional<rules::Pages>>();
+  const auto served = std::make_shared<std::optional<wire::Served>>();
   submission.make_edit = [recovers, served, options = make_edit(call, Edit::Kind::replace_all),
                           body = is_in_parts ? upload->take() : call.request.body,
                           authority = routes.node().authority(), warning = reply.warning,
@@ -239,8 +244,7 @@ void restore(const Routes& routes, const std::shared_ptr<Upload>& upload, const 
       [&routes, served, reply, submission, term = routes.store().term()](const Response& copy) mutable {
         if (routes.leader() == nullptr || routes.store().term() != term)
           return reply.respond(Response::error(503, "the leader changed"));
-        if (const auto all = copy.status == 200 ? decode<wire::Served>(as_bytes(copy.body)) : std::nullopt)
-          served->emplace().pages.assign(all->pages().begin(), all->pages().end());
+        if (copy.status == 200) *served = decode<wire::Served>(as_bytes(copy.body));
         submit_old(routes, std::move(submission), reply);
       });
 }
