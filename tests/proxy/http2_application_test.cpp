@@ -34,8 +34,8 @@ std::string frame(int type, int flags, std::uint32_t stream, std::string_view pa
 /// One connection, at the application.
 class Script {
  public:
-  explicit Script(Peer& peer) : peer_(peer) {
-    peer_.send(frame(NGHTTP2_SETTINGS, 0, 0));
+  explicit Script(Peer& peer, std::string_view settings = "") : peer_(peer) {
+    peer_.send(frame(NGHTTP2_SETTINGS, 0, 0, settings));
     if (await(NGHTTP2_CLIENT_MAGIC_LEN)) peer_.input.consume(NGHTTP2_CLIENT_MAGIC_LEN);
   }
 
@@ -276,6 +276,19 @@ TEST_F(Http2Applications, ASuccessNeedsItsBodyUnlessItsServerSaysThatItWantsNoMo
     });
     EXPECT_EQ(rig.connect().ask(upload).value().head.status, expected) << status << " " << code;
   }
+}
+
+TEST_F(Http2Applications, AnAnswerToAHeadWhoseBodyFoundNoWindowIsStored) {
+  application.handle_raw([](Peer& peer) {
+    Script script(peer, number(NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, 2) + number(0));
+    script.read([&] { return script.stream != 0; });
+    script.send(script.fields({{":status", "402"}}, true));
+    script.wait_for_end();
+  });
+  const std::string keyed =
+      "POST / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\nContent-Length: 3\r\n\r\npay";
+  EXPECT_EQ(rig.connect().ask(keyed).value().head.status, 402);
+  EXPECT_TRUE(rig.await_reports(1).at(0).answer);
 }
 
 TEST_F(Http2Applications, NoEndingLetsARequestThatHasLeftBeSentAgain) {

@@ -219,6 +219,11 @@ Duration Call::timeout() const {
   return std::max(context_.application_timeout, host_decides ? context_.idle_timeout : 0s);
 }
 
+// Over HTTP/2 a head can leave while none of its body can, and an answer names its stream.
+bool Call::has_begun_to_arrive() const {
+  return application_.translates_to_http2() ? has_spoken_ : application_.unacknowledged_bytes() < sent_bytes_;
+}
+
 bool Call::is_delivered() {
   is_delivered_ = is_delivered_ || (sent_whole_ && application_.is_acknowledged());
   return is_delivered_;
@@ -424,12 +429,20 @@ Task<> Call::break_off() {
   co_await application_.break_off(timeout());
 }
 
-// A pipe says nothing of delivery, but its host finishes it only after its own upload. A server may do
-// without the rest of a body by saying so, which a crash cannot, unless it has promised to work on it later.
+// A pipe says nothing of delivery, but its host finishes it only after its own upload.
 bool Call::owes_body() {
   if (!has_body() || (is_call_ && !request_.is_whole()) || !accepts(outcome().status)) return false;
   if (pipe_ != nullptr) return !pipe_->is_finished();
-  return !is_delivered() && !(application_.wants_no_more() && final_status_ != 202);
+  return !is_delivered() && !does_without_body();
+}
+
+// A close may also be a crash. That counts only for a body so short that a server's socket could have held
+// it, since a crash would then have gone unseen too. A 202 promises to work on the body later.
+bool Call::does_without_body() {
+  if (final_status_ == 202) return false;
+  if (application_.translates_to_http2()) return application_.wants_no_more();
+  const bool has_closed = !(is_uploading_ || sent_whole_) || application_.was_reset();
+  return !request_.is_long() && !answer_.keeps_alive() && has_closed;
 }
 
 Task<bool> Call::finish_upload() {
@@ -446,7 +459,7 @@ Task<bool> Call::finish_upload() {
     co_await fiber_.wait(now);  // or until the next sweep
   }
   application_.reset_on_close(true);
-  co_return false;
+  co_return !owes_body();
 }
 
 }  // namespace seawall::proxy

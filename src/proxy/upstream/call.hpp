@@ -51,8 +51,8 @@ class Call {
   Task<> break_off();
   /// Whether the application's host has acknowledged the request's last byte.
   bool is_delivered();
-  /// Whether that host has acknowledged any of it.
-  [[nodiscard]] bool has_begun_to_arrive() const { return application_.unacknowledged_bytes() < sent_bytes_; }
+  /// Whether that host is known to have any of it.
+  [[nodiscard]] bool has_begun_to_arrive() const;
   /// Whether its end has been offered for sending. The application may then have it, though its host has not
   /// said so.
   [[nodiscard]] bool may_be_whole() const { return has_offered_end_; }
@@ -91,6 +91,7 @@ class Call {
   bool send_more();
   void on_client_trouble(Trouble trouble);
   bool has_taken_more();
+  bool does_without_body();
   /// For how long the other end may do nothing.
   [[nodiscard]] Duration timeout() const;
   [[nodiscard]] bool awaits_client() const { return is_uploading_ && unsent_.empty() && !holds_tail_; }
