@@ -69,7 +69,7 @@ Duration ShardEnd::lag(Instant now) const {
 }
 
 bool ShardEnd::has_unstored_outcomes() const {
-  return claimant_ && claimant_->owner().has_unstored_updates();
+  return claimant_ && claimant_->owner().has_unstored_updates(is_stopping_);
 }
 
 void ShardEnd::leave_outcomes() {

@@ -127,6 +127,14 @@ TEST(Attempts, TheCopyOfARedirectIsNoVerdictWhileItsOriginalRuns) {
   EXPECT_EQ(judge(finding, {}, "", Keyring({}), [](std::uint64_t) { return true; }), Verdict::running);
 }
 
+TEST(Attempts, ARunningClaimIsNotCalledLostBesideADeadOwners) {
+  for (const std::uint64_t dead : {1, 3}) {
+    Finding finding{.majority_heard = true, .rivals = {{.owner_run = dead}, {.owner_run = 2}}};
+    EXPECT_EQ(judge(finding, {}, "", Keyring({}), [](std::uint64_t run) { return run == 2; }),
+              Verdict::running);
+  }
+}
+
 TEST(Attempts, AreNotRepeatedAwayFromASupersededFailure) {
   Attempt failure{.number = 1, .origin = {3}, .state = State::answered};
   failure.set_failed(true);

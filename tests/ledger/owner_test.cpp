@@ -95,6 +95,31 @@ TEST_F(OneClaim, AnOverdueAnswerDoesNotHideALaterLostOutcome) {
   EXPECT_EQ(leading_attempt(finding.rivals)->state, State::lost);
 }
 
+TEST(Owner, ThatStopsDoesNotLeaveAnOutcomeToItsOwnVoter) {
+  std::map<NodeId, BatchHead> sent;
+  Owner owner(1, {.reachable = [](NodeId voter) { return voter.value == 0; },
+                  .send =
+                      [&](NodeId voter, std::string_view batch) {
+                        batch.remove_prefix(1);
+                        sent[voter] = take<BatchHead>(batch).value();
+                      },
+                  .is_own = [](NodeId voter) { return voter.value == 0; }});
+  const auto confirm = [&](NodeId voter) {
+    std::string reply;
+    put(reply, ReplyHead{sent.at(voter), 1});
+    owner.handle_reply(voter, reply, Instant(1h));
+  };
+  owner.set_layout(Layout(roster_with(kThreeVoters)));
+  owner.settle({.attempt = {.owner_run = 1, .number = 1}, .asked = {{0}, {1}, {2}}}, State::answered,
+               "receipt");
+  owner.flush();
+  confirm({0});
+  EXPECT_FALSE(owner.has_unstored_updates());
+  EXPECT_TRUE(owner.has_unstored_updates(true));
+  confirm({1});
+  EXPECT_FALSE(owner.has_unstored_updates(true));
+}
+
 TEST_F(OneClaim, DoesNotCountAVoterThatHasRestarted) {
   say_yes(0);
   vote(1, {.has_restarted = true});

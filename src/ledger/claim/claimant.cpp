@@ -212,7 +212,7 @@ void Claimant::weigh(Case claim, Finding finding) {
   }
   note_rivals(claim, finding.rivals);
   const auto is_alive = [this](std::uint64_t run) { return live_owners_.locate(run).has_value(); };
-  const Attempt* rival = leading_attempt(finding.rivals);
+  const Attempt* rival = deciding_attempt(finding.rivals, is_alive);
   if (claim.attempt.request == Request::look) {
     if (rival == nullptr && finding.majority_heard) return conclude(claim, Verdict::mismatch, {});
     if (claim.walk.as_misfit == Verdict::mismatch) claim.walk.as_misfit = Verdict::off_chain;

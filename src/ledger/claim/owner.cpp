@@ -499,18 +499,30 @@ void Owner::flush() {
   }
 }
 
-bool Owner::has_unstored_updates() const {
-  std::map<std::tuple<std::uint64_t, std::uint64_t, Range>, std::set<NodeId>> lacking;
+bool Owner::has_unstored_updates(bool is_stopping) const {
+  struct Lack {
+    std::set<NodeId> voters;
+    bool is_outcome = false;
+  };
+  std::map<std::tuple<std::uint64_t, std::uint64_t, Range>, Lack> lacking;
   for (const auto& [voter, outbox] : outboxes_) {
     const std::string bytes = outbox.unstored();
-    for (std::string_view updates = bytes; const auto update = take_item(updates);)
-      lacking[{update->attempt.owner_run, update->attempt.number, range_of(update->attempt.key)}].insert(
-          voter);
+    for (std::string_view updates = bytes; const auto update = take_item(updates);) {
+      const Attempt& attempt = update->attempt;
+      Lack& lack = lacking[{attempt.owner_run, attempt.number, range_of(attempt.key)}];
+      lack.voters.insert(voter);
+      lack.is_outcome |= attempt.holds_key() && !attempt.is_open() && !attempt.is_supplied();
+    }
   }
-  return std::ranges::any_of(lacking, [this](const auto& update) {
-    return std::ranges::all_of(layout_.voters(std::get<2>(update.first)), [&](NodeId voter) {
-      return update.second.contains(voter) || !links_.reachable(voter);
-    });
+  return std::ranges::any_of(lacking, [&](const auto& update) {
+    const Lack& lack = update.second;
+    const auto voters = layout_.voters(std::get<2>(update.first));
+    const bool needs_another = is_stopping && lack.is_outcome && voters.size() > 1;
+    const auto has_it = [&](NodeId voter) { return !lack.voters.contains(voter); };
+    const auto is_another = [&](NodeId voter) { return has_it(voter) && !links_.is_own(voter); };
+    const auto is_near = [&](NodeId voter) { return has_it(voter) && links_.reachable(voter); };
+    return std::ranges::none_of(voters, is_near) ||
+           (needs_another && std::ranges::none_of(voters, is_another));
   });
 }
 

@@ -96,8 +96,9 @@ class Owner {
   [[nodiscard]] bool is_open(std::uint64_t number) const {
     return won_.contains(number) || pending_.find(number) != nullptr;
   }
-  /// Whether some outcome or release is on the disk of no voter within reach.
-  [[nodiscard]] bool has_unstored_updates() const;
+  /// Whether some outcome or release is on the disk of no voter within reach. A gateway that stops
+  /// may not come back, so its own voter then does not count for a request's outcome if the key has others.
+  [[nodiscard]] bool has_unstored_updates(bool is_stopping = false) const;
   /// How often since the last call a voter was too far behind to be sent a long answer.
   std::uint64_t take_dropped_answers() { return std::exchange(dropped_answers_, 0); }
 

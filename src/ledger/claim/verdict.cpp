@@ -9,10 +9,18 @@ std::string_view to_string(Verdict verdict) {
   return kNames[static_cast<size_t>(verdict)];
 }
 
+const Attempt* deciding_attempt(const Attempts& attempts, const IsAlive& is_alive) {
+  const Attempt* leading = leading_attempt(attempts);
+  if (leading == nullptr || leading->state != State::claimed || is_alive(leading->owner_run)) return leading;
+  const auto* running =
+      std::ranges::find_if(attempts, [&](const Attempt& one) { return is_running(one, is_alive); });
+  return running != attempts.end() ? running : leading;
+}
+
 Verdict judge(Finding& finding, const Key& key, std::string_view binding, const Keyring& keyring,
               const IsAlive& is_alive) {
   if (finding.won) return Verdict::proceed;
-  const Attempt* rival = leading_attempt(finding.rivals);
+  const Attempt* rival = deciding_attempt(finding.rivals, is_alive);
   if (rival == nullptr) return Verdict::unavailable;
   // Without a majority, a bare claim may never have won, or may have been released.
   if (rival->state == State::claimed && !finding.majority_heard) return Verdict::unavailable;

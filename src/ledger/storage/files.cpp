@@ -1,5 +1,7 @@
 #include "ledger/storage/files.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <charconv>
 
 namespace seawall::ledger::storage {
@@ -39,6 +41,11 @@ std::optional<Extent> extent_in(std::string_view name, std::string_view kind) {
   return extent.first < extent.end && name == file_name(kind, extent) ? std::optional(extent) : std::nullopt;
 }
 
+bool read_soundly(const File& file, std::uint64_t offset, std::span<std::byte> out) {
+  SalvagedFile salvaged(file);
+  return salvaged.read(offset, out) && salvaged.bad_end() == 0;
+}
+
 NewFile::NewFile(Disk& disk, std::string name)
     : disk_(disk), name_(std::move(name)), file_(disk.create(name_ + std::string(kSuffix))) {}
 
@@ -66,11 +73,33 @@ void NewFile::finish() {
   disk_.sync_names();
 }
 
+bool SalvagedFile::read(std::uint64_t offset, std::span<std::byte> out) {
+  constexpr size_t kMaxBadSectors = 256;
+  try {
+    return file_.read(offset, out);
+  } catch (const DiskError&) {
+    if (bad_.size() >= kMaxBadSectors) throw;
+  }
+  while (!out.empty()) {
+    const auto part = out.first(std::min(out.size(), kSectorBytes - offset % kSectorBytes));
+    try {
+      if (!file_.read(offset, part)) return false;
+    } catch (const DiskError& error) {
+      if (bad_.size() >= kMaxBadSectors) throw;
+      if (bad_.insert(offset / kSectorBytes).second) spdlog::warn("{}", error.what());
+      std::ranges::fill(part, std::byte());
+    }
+    offset += part.size();
+    out = out.subspan(part.size());
+  }
+  return true;
+}
+
 bool OpenFiles::read(const std::string& name, std::uint64_t offset, std::span<std::byte> out) {
   if (files_.size() >= kMaxOpenFiles && !files_.contains(name)) files_.clear();
   std::unique_ptr<File>& file = files_[name];
   if (!file) file = disk_.open(name);
-  return file && file->read(offset, out);
+  return file && read_soundly(*file, offset, out);
 }
 
 }  // namespace seawall::ledger::storage

@@ -7,6 +7,7 @@
 #endif
 
 #include <bit>
+#include <set>
 #include <utility>
 
 #include "ledger/storage/disk.hpp"
@@ -49,6 +50,9 @@ std::string file_name(std::string_view kind, Extent extent);
 std::optional<std::uint64_t> number_in(std::string_view name, std::string_view kind);
 std::optional<Extent> extent_in(std::string_view name, std::string_view kind);
 
+/// False if the file ends too soon, or has a bad sector there.
+bool read_soundly(const File& file, std::uint64_t offset, std::span<std::byte> out);
+
 /// Writes a file that has its name only once it is whole and durable.
 class NewFile {
  public:
@@ -69,12 +73,31 @@ class NewFile {
   std::uint64_t written_ = 0;
 };
 
+/// Reads bad sectors as zeros, so that checksums show what they cost. Throws if there are very many.
+class SalvagedFile {
+ public:
+  explicit SalvagedFile(const File& file) : file_(file) {}
+
+  /// False if the file ends too soon.
+  bool read(std::uint64_t offset, std::span<std::byte> out);
+  /// Above every byte that could not be read so far, or 0.
+  [[nodiscard]] std::uint64_t bad_end() const {
+    return bad_.empty() ? 0 : (*bad_.rbegin() + 1) * kSectorBytes;
+  }
+
+ private:
+  static constexpr size_t kSectorBytes = 512;
+
+  const File& file_;
+  std::set<std::uint64_t> bad_;
+};
+
 /// A store may have 100,000 files, so only a few are kept open.
 class OpenFiles {
  public:
   explicit OpenFiles(Disk& disk) : disk_(disk) {}
 
-  /// False if the file is missing or too short.
+  /// False if the file is missing, is too short, or has a bad sector there.
   bool read(const std::string& name, std::uint64_t offset, std::span<std::byte> out);
   void close(const std::string& name) { files_.erase(name); }
 

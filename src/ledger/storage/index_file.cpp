@@ -122,14 +122,15 @@ IndexFile::Ptr IndexFile::load(Disk& disk, StoreId id, Extent extent) {
   std::unique_ptr<File> file = disk.open(file_name(kKind, extent));
   const std::uint64_t size = file ? file->size() : 0;
   Footer footer;
-  if (size < sizeof footer || !file->read(size - sizeof footer, writable_bytes_of(footer)) ||
+  if (size < sizeof footer || !read_soundly(*file, size - sizeof footer, writable_bytes_of(footer)) ||
       footer.entries > size || bytes_for(footer.entries) != size)
     return nullptr;
   const auto index = std::make_shared<IndexFile>(disk, id, extent, footer.entries);
   const std::uint64_t filter_at = pages_for(footer.entries) * kPageBytes;
   const std::span filter = index->filter_.bytes();
-  if (!file->read(filter_at, filter) ||
-      !file->read(filter_at + filter.size(), std::as_writable_bytes(std::span(index->last_hashes_))) ||
+  if (!read_soundly(*file, filter_at, filter) ||
+      !read_soundly(*file, filter_at + filter.size(),
+                    std::as_writable_bytes(std::span(index->last_hashes_))) ||
       footer.checksum != index->summary_checksum())
     return nullptr;
   index->file_ = std::move(file);
@@ -182,7 +183,7 @@ bool IndexFile::find(std::uint64_t hash, absl::FunctionRef<bool(Position)> take)
 }
 
 void IndexFile::read_pages(size_t first, std::span<Page> pages) const {
-  bool is_whole = file_->read(first * kPageBytes, std::as_writable_bytes(pages));
+  bool is_whole = read_soundly(*file_, first * kPageBytes, std::as_writable_bytes(pages));
   for (const Page& page : pages) {
     is_whole = is_whole && page.checksum == page.checksum_at(seed_ + first) &&
                page.count == std::min(kPageEntries, entries_ - first * kPageEntries);

@@ -61,7 +61,8 @@ struct Frame {
 };
 
 /// Reads the frame at `place`, if its records are sound.
-std::optional<Frame> read_frame(const File& file, std::uint64_t file_size, BlobId place, std::string& frame) {
+std::optional<Frame> read_frame(SalvagedFile& file, std::uint64_t file_size, BlobId place,
+                                std::string& frame) {
   const std::uint32_t offset = place;
   FrameHeader header;
   if (!file.read(offset, writable_bytes_of(header)) || header.magic != kMagic ||
@@ -105,7 +106,7 @@ void apply_frame(const FrameHeader& header, std::string_view frame, Replay& repl
   replay.state = header.state;
 }
 
-std::optional<BlobId> frame_after(const File& file, std::uint64_t file_size, BlobId place) {
+std::optional<BlobId> frame_after(SalvagedFile& file, std::uint64_t file_size, BlobId place) {
   const std::uint32_t offset = place;
   std::string rest(file_size - offset, '\0');
   std::ignore = file.read(offset, std::as_writable_bytes(std::span(rest)));
@@ -232,24 +233,29 @@ Replay replay_journal(Disk& disk, Generation generation, BlobId synced) {
   if (!file) return replay;
   file->sync();  // a process that was killed may have left a commit that is whole, but only in memory
   const std::uint64_t size = std::min<std::uint64_t>(file->size(), INT32_MAX);
+  SalvagedFile salvaged(*file);
   std::string bytes;
   for (std::optional<BlobId> place = replay.end; place;) {
-    const auto frame = read_frame(*file, size, *place, bytes);
-    if (frame && (frame->has_sound_blobs || *place < synced || frame_after(*file, size, *place))) {
+    const auto frame = read_frame(salvaged, size, *place, bytes);
+    if (frame && (frame->has_sound_blobs || *place < synced || frame_after(salvaged, size, *place))) {
       fill_gap(frame->header.first, *place - replay.end, replay);
       apply_frame(frame->header, bytes, replay);
       place = replay.end = *place + frame->header.size;
     } else {
-      place = frame_after(*file, size, *place);
+      place = frame_after(salvaged, size, *place);
     }
   }
+  replay.has_bad_sector = salvaged.bad_end() > 0;
+  replay.has_unread_end = place_in(generation, std::min(size, salvaged.bad_end())) > replay.end;
   return replay;
 }
 
 std::optional<Position> first_in_journal(Disk& disk, Generation generation) {
   const std::unique_ptr<File> file = disk.open(file_name(kJournalKind, generation));
+  if (!file) return std::nullopt;
+  SalvagedFile salvaged(*file);
   std::string bytes;
-  const auto frame = file ? read_frame(*file, file->size(), place_in(generation), bytes) : std::nullopt;
+  const auto frame = read_frame(salvaged, file->size(), place_in(generation), bytes);
   return frame ? std::optional(frame->header.first) : std::nullopt;
 }
 

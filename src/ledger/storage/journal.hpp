@@ -80,6 +80,9 @@ struct Replay {
   BlobId end = 0;
   /// Records between two commits are lost, and are fillers here. A power cut can tear only the last.
   bool has_gap = false;
+  bool has_bad_sector = false;
+  /// One lies after `end`. What looks like a torn write there may be a whole commit.
+  bool has_unread_end = false;
 };
 
 /// The commits below `synced` are known to have been whole, as are those that another follows.

@@ -12,12 +12,15 @@ struct Note {
   std::uint64_t checksum = 0;
 };
 
-/// 0 if there is none, or it is torn.
-BlobId read_note(Disk& disk) {
+/// 0 if there is none, or it is torn. Nothing if its sector is bad.
+std::optional<BlobId> read_note(Disk& disk) {
   const std::unique_ptr<File> file = disk.open(LastCommit::kName);
+  if (!file) return 0;
+  SalvagedFile salvaged(*file);
   Note note;
   const bool is_sound =
-      file && file->read(0, writable_bytes_of(note)) && note.checksum == checksum(bytes_of(note.end), 0);
+      salvaged.read(0, writable_bytes_of(note)) && note.checksum == checksum(bytes_of(note.end), 0);
+  if (salvaged.bad_end() > 0) return std::nullopt;
   return is_sound ? note.end : 0;
 }
 
@@ -59,15 +62,20 @@ void LossMark::clear() {
 }
 
 Replay find_last_commit(Disk& disk, Disk::Listing& listing) {
-  const BlobId noted = read_note(disk);
+  const std::optional<BlobId> noted = read_note(disk);
+  bool has_unread_end = !noted;
   Replay newest;
   for (auto file = listing.rbegin(); file != listing.rend() && !newest.table; ++file) {
     const auto generation = number_in(file->first, kJournalKind);
-    if (generation && *generation < UINT32_MAX) newest = replay_journal(disk, *generation, noted);
+    if (!generation || *generation >= UINT32_MAX) continue;
+    newest = replay_journal(disk, *generation, noted.value_or(0));
+    // That is no bad sector, and the disk may come back whole.
+    if (has_unread_end && newest.has_bad_sector) throw DiskError("cannot read {}", disk.path().string());
+    has_unread_end |= newest.has_unread_end;
   }
   const Position end = newest.table ? newest.table->extent().end : 0;
   const auto [archived_end, has_later_records] = records_after(listing, end);
-  const bool is_damaged = newest.has_gap || has_later_records || noted > newest.end;
+  const bool is_damaged = newest.has_gap || has_later_records || has_unread_end || noted > newest.end;
   if (!newest.table) {
     if (is_damaged) {  // only a commit has the id that the other files are checked with
       spdlog::error("no commit of the ledger can be read; moving it to {}.damaged", disk.path().string());
@@ -83,7 +91,8 @@ Replay find_last_commit(Disk& disk, Disk::Listing& listing) {
   std::erase_if(listing, [&](const auto& file) {
     const std::string& name = file.first;
     const auto generation = std::max(number_in(name, kJournalKind), number_in(name, kLargeKind));
-    const bool is_unfinished = name.ends_with(NewFile::kSuffix) || generation > generation_of(newest.end);
+    const bool is_unfinished = name.ends_with(NewFile::kSuffix) || generation > generation_of(newest.end) ||
+                               (name == LastCommit::kName && !noted);
     if (is_unfinished) disk.remove(name);
     return is_unfinished;
   });

@@ -306,6 +306,58 @@ TEST_F(ThreeCommits, ADamagedAnswerCostsNoKey) {
   }
 }
 
+TEST(LogStore, ABadSectorCostsOnlyWhatItHeldAndNeverPassesForATornWrite) {
+  const LogStore::Options options{.jobs = {[] { return true; }}};
+  const std::string answer(2000, 'x');
+  const auto key_of = [](int number) { return Key{static_cast<std::uint8_t>(number)}; };
+  const auto first_disk = std::make_shared<SimulatedDisk>();
+  {
+    LogStore first(first_disk, options);
+    for (int number = 1; number <= 6; ++number) {
+      if (number % 3 == 1) first.open();  // which archives and indexes the earlier ones
+      Record record{key_of(number), first.append_blob(answer)};
+      first.append({&record, 1});
+      first.commit();
+    }
+  }
+  Image image = first_disk->image();
+  image.at("last-commit").assign(16, '\0');  // as a power cut may leave it
+  int harmless = 0;
+  for (const auto& [name, bytes] : image) {
+    for (size_t offset = 0; offset < bytes.size(); offset += 512) {
+      SCOPED_TRACE(fmt::format("{} at {}", name, offset));
+      const auto disk = std::make_shared<SimulatedDisk>(image);
+      disk->spoil(name, offset);
+      LogStore store(disk, options);
+      store.open();
+      try {
+        store.find(key_of(1));
+      } catch (const DiskError&) {  // an index is made again at the next opening
+        store.open();
+      }
+      int keys = 0;
+      int answers = 0;
+      for (int number = 1; number <= 6; ++number) {
+        const Group group = store.find(key_of(number));
+        if (group.empty() || group.front().blob >= kFiller) continue;
+        ++keys;
+        answers += store.read_blob(group.front().blob) == answer ? 1 : 0;
+      }
+      EXPECT_TRUE(keys == 6 || store.has_lost_keys());
+      EXPECT_GE(answers, 4);
+      harmless += store.has_lost_keys() ? 0 : 1;
+    }
+  }
+  EXPECT_GT(harmless, 20);
+}
+
+TEST_F(ThreeCommits, ADiskThatCannotBeReadAtAllIsLeftAlone) {
+  const auto disk = std::make_shared<SimulatedDisk>(image);
+  for (const auto& [name, bytes] : image) disk->spoil(name, 0);
+  EXPECT_THROW(LogStore(disk, options).open(), DiskError);
+  EXPECT_EQ(disk->image(), image);
+}
+
 TEST_F(ThreeCommits, ADamagedKeyCostsNoOtherCommitAndIsReported) {
   image.erase("last-commit");  // so that only the later commit shows the loss
   Store& damaged = open_with_a_bad_bit_in(as_text(key_of('b')));

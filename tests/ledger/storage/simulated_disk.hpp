@@ -12,6 +12,7 @@ class SimulatedDisk final : public Disk {
   struct Inode {
     std::string bytes;
     std::string synced;
+    std::optional<size_t> bad_sector;
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
 
@@ -46,6 +47,9 @@ class SimulatedDisk final : public Disk {
     for (const auto& [name, inode] : names) image[name] = torn(*inode, kept, random);
     return image;
   }
+
+  /// Reads of those 512 bytes fail from now on.
+  void spoil(const std::string& name, size_t offset) { names_.at(name)->bad_sector = offset / 512; }
 
   Listing list() override {
     Listing listing;
@@ -100,6 +104,8 @@ class SimulatedDisk final : public Disk {
     [[nodiscard]] bool read(std::uint64_t offset, std::span<std::byte> out) const override {
       if (out.empty()) return true;
       if (offset > size() || out.size() > size() - offset) return false;
+      if (inode_->bad_sector >= offset / 512 && inode_->bad_sector <= (offset + out.size() - 1) / 512)
+        throw DiskError("input/output error");
       inode_->bytes.copy(reinterpret_cast<char*>(out.data()), out.size(), offset);
       return true;
     }
