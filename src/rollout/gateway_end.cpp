@@ -88,7 +88,9 @@ class GatewayEnd::Shell {
   [[nodiscard]] const std::optional<MissedRules::Records>& interim_rules() const {
     return logic_.interim_rules();
   }
-  [[nodiscard]] bool is_irreplaceable() const { return logic_.is_irreplaceable(Clock::now()); }
+  [[nodiscard]] bool is_irreplaceable(Duration silence) const {
+    return logic_.is_irreplaceable(Clock::now(), silence);
+  }
 
   std::function<void(ByteView)> on_spending = [](ByteView) {};
 
@@ -202,8 +204,8 @@ bool GatewayEnd::is_behind() const {
   return shell_->is_behind();
 }
 
-bool GatewayEnd::is_irreplaceable() const {
-  return shell_->is_irreplaceable();
+bool GatewayEnd::is_irreplaceable(Duration silence) const {
+  return shell_->is_irreplaceable(silence);
 }
 
 void GatewayEnd::on_spending(std::function<void(ByteView)> handler) {

@@ -52,7 +52,8 @@ class GatewayEnd {
   [[nodiscard]] bool is_behind() const;
   /// As in GatewayLogic.
   [[nodiscard]] const std::optional<std::vector<rules::Record>>& interim_rules() const;
-  [[nodiscard]] bool is_irreplaceable() const;
+  /// With no leader's word for this long, or on a hold, a successor could not vouch for leases.
+  [[nodiscard]] bool is_irreplaceable(Duration silence) const;
   /// For what other gateways send under Topic::abuse: their clients' use of those rules' limits.
   void on_spending(std::function<void(ByteView message)> handler);
 

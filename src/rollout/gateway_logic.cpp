@@ -6,7 +6,6 @@ namespace {
 constexpr Duration kAskPeriod = 100ms;
 /// Without an answer for this long, it takes the partners from sites.
 constexpr Duration kMissedQuestions = 1s;
-constexpr Duration kLongestElection = 10s;
 
 }  // namespace
 
@@ -52,8 +51,8 @@ std::map<NodeId, Version> GatewayLogic::sites_ahead(Instant now) const {
   return sites;
 }
 
-bool GatewayLogic::is_irreplaceable(Instant now) const {
-  return vouches_ && (is_leader_in_doubt_ || now > vouched_for_ + kLongestElection);
+bool GatewayLogic::is_irreplaceable(Instant now, Duration silence) const {
+  return vouches_ && (is_leader_in_doubt_ || now > vouched_for_ + silence);
 }
 
 void GatewayLogic::handle_ask(NodeId site, const wire::Ask& ask, Instant now) {

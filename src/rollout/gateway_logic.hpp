@@ -51,7 +51,7 @@ class GatewayLogic {
   /// controller quorum has told it of every release so far.
   [[nodiscard]] bool vouches() const { return vouches_; }
   /// Whether it vouches, and a new run could not: no controller leads, or the rules are on hold.
-  [[nodiscard]] bool is_irreplaceable(Instant now) const;
+  [[nodiscard]] bool is_irreplaceable(Instant now, Duration silence) const;
   /// The controller that it last heard lead.
   [[nodiscard]] NodeId leader() const { return leader_; }
 

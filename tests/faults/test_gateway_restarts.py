@@ -142,6 +142,15 @@ def test_a_service_that_was_down_already_does_not_hold_up_the_others():
     assert float(re.search(r"inherited connections after (\S+) s", mesh.log("a1"))[1]) < 8
 
 
+def test_a_restart_gives_up_if_the_controller_has_just_died():
+    mesh = Mesh().up()
+    mesh.kill("c-1")
+    time.sleep(3)  # too long for a last word, and too short to rule out an election
+    mesh.processes["a1"].send_signal(signal.SIGUSR2)
+    assert until(lambda: "not restarting: no controller leads" in mesh.log("a1"), 90)
+    assert until(lambda: mesh.ask().status == 200, 30)
+
+
 def test_connections_follow_a_new_number_of_shards():
     mesh = Mesh(extra="[gateway]\nworkers = 1\n").up()
     clients = [mesh.client_of("a1") for _ in range(20)]

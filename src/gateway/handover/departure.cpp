@@ -28,13 +28,16 @@ constexpr Duration kLongestTelling = 2s;
 constexpr Duration kLeastTelling = 100ms;
 /// Clients wait for about four writes.
 constexpr Duration kLongestWrite = 1s;
-constexpr int kMostSetbacksByDisk = 4;
+constexpr int kMostSetbacks = 4;
+/// A leader is asked ten times a second.
+constexpr Duration kLongestSilence = 2s;
 
 Departure::Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,
-                     std::function<void(std::string)> on_failure)
+                     const rollout::GatewayEnd& rules, std::function<void(std::string)> on_failure)
     : node_(node),
       supervisor_(supervisor),
       tunnels_(tunnels),
+      rules_(rules),
       on_failure_(std::move(on_failure)),
       disk_(node, kLongestWrite),
       timer_(node.loop(), std::bind_front(&Departure::tick, this)) {
@@ -48,6 +51,7 @@ void Departure::begin() {
   is_last_pass_ = has_slow_requests_ = false;
   waits_for_moves_ = 0;
   lost_to_disk_ = {};
+  lost_to_leaders_ = {};
   enter(Stage::waiting);
   timer_.set(began_);
 }
@@ -158,9 +162,20 @@ void Departure::fail(std::string why) {
 
 bool Departure::has_quick_disk(Instant now) {
   if (disk_.passes(now)) return true;
-  lost_to_disk_ += stage_ == Stage::waiting ? kTickPeriod : node::DiskTrial::kPatience / kMostSetbacksByDisk;
+  lost_to_disk_ += stage_ == Stage::waiting ? kTickPeriod : node::DiskTrial::kPatience / kMostSetbacks;
   if (lost_to_disk_ >= node::DiskTrial::kPatience) {
     fail(node::DiskTrial::kComplaint);
+  } else if (stage_ != Stage::waiting) {
+    enter(Stage::waiting);
+  }
+  return false;
+}
+
+bool Departure::has_leader() {
+  if (!rules_.is_irreplaceable(kLongestSilence)) return true;
+  lost_to_leaders_ += stage_ == Stage::waiting ? kTickPeriod : kLongestElection / kMostSetbacks;
+  if (lost_to_leaders_ >= kLongestElection) {
+    fail(kNoLeader);
   } else if (stage_ != Stage::waiting) {
     enter(Stage::waiting);
   }
@@ -175,7 +190,7 @@ void Departure::follow_wait(const handover::Unfinished& left, Instant now) {
     if (has_request) return fail(left.request() + " has not ended");
     is_last_pass_ = true;
   }
-  if (has_quick_disk(now)) enter(Stage::shutting);
+  if (has_quick_disk(now) && has_leader()) enter(Stage::shutting);
 }
 
 bool Departure::has_moving_queue(Duration taken) {
@@ -196,7 +211,8 @@ void Departure::follow_hold(const handover::Unfinished& left, Duration taken) {
     if (taken >= kLongestHold) fail("the ledger has yet to store some of its responses");
     return;
   } else if (stage_ == Stage::sealing) {
-    return enter(Stage::parking);
+    if (has_leader()) enter(Stage::parking);
+    return;
   } else if (!left.has_transfers()) {
     return enter(Stage::sealing);
   } else if (is_last_pass_ && taken >= kLastHoldForTransfers) {

@@ -6,15 +6,21 @@
 #include "gateway/handover/legacy.hpp"
 #include "gateway/supervisor/supervisor.hpp"
 #include "node/disk_trial.hpp"
+#include "rollout/gateway_end.hpp"
 
 namespace seawall::gateway {
 
 class Departure {
  public:
+  /// How long a restart waits for a leader, and what it says then.
+  static constexpr Duration kLongestElection = 10s;
+  static constexpr const char* kNoLeader =
+      "no controller leads, or the rules are on hold, so sites could lose their leases";
+
   /// It stops the node's loop when the legacy is complete. If it cannot get there without the loss of an
   /// outcome, the gateway serves on, and `on_failure` learns why.
   Departure(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& tunnels,
-            std::function<void(std::string)> on_failure);
+            const rollout::GatewayEnd& rules, std::function<void(std::string)> on_failure);
 
   void begin();
   /// False if it is too late.
@@ -45,6 +51,8 @@ class Departure {
   void tick(Instant now);
   /// If not, the gateway serves as usual, and in the end gives up.
   bool has_quick_disk(Instant now);
+  /// The same.
+  bool has_leader();
   void follow_wait(const handover::Unfinished& left, Instant now);
   /// Whether requests that were queued before this hold are still getting their turns.
   bool has_moving_queue(Duration taken);
@@ -55,6 +63,7 @@ class Departure {
   node::Node& node_;
   Supervisor& supervisor_;
   flows::GatewayEnd& tunnels_;
+  const rollout::GatewayEnd& rules_;
   std::function<void(std::string)> on_failure_;
   Stage stage_ = Stage::none;
   Instant began_;
@@ -71,6 +80,7 @@ class Departure {
   std::vector<int> held_sockets_;  // of the legacy
   node::DiskTrial disk_;
   Duration lost_to_disk_{};
+  Duration lost_to_leaders_{};
   Timer timer_;
 };
 

@@ -53,7 +53,7 @@ Restarts::Restarts(node::Node& node, Supervisor& supervisor, flows::GatewayEnd& 
       rules_(rules),
       program_(std::move(program)),
       inheritance_(node, supervisor, tunnels, std::move(legacy)),
-      departure_(node, supervisor, tunnels, std::bind_front(&Restarts::fail, this)),
+      departure_(node, supervisor, tunnels, rules, std::bind_front(&Restarts::fail, this)),
       timer_(node.loop(), std::bind_front(&Restarts::follow_check, this)),
       signal_(node.loop(), SIGUSR2) {
   node.add_status("restart", [this] { return status(); });
@@ -90,10 +90,8 @@ http::Json Restarts::status() const {
 void Restarts::begin() {
   if (is_stopping_) throw InputError("not restarting: the gateway is stopping");
   if (is_under_way()) throw InputError("not restarting: a restart is under way");
-  if (rules_.is_irreplaceable()) {
-    throw InputError(
-        "not restarting: no controller leads, or the rules are on hold, so sites could lose their leases");
-  }
+  if (rules_.is_irreplaceable(Departure::kLongestElection))
+    throw InputError("not restarting: {}", Departure::kNoLeader);
   if (::access(program_.c_str(), X_OK) != 0)
     throw InputError("not restarting: cannot run {}", program_.string());
   const std::optional<identity::Profile> fresh = node::check_restart(node_.profile());
