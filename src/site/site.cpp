@@ -122,8 +122,9 @@ class Site {
                                        carrier_.gate().lease());
     }
     announcer_.bar(carrier_.dataplane().unfiltered());
-    const std::optional<Instant> until = announce_until(now);
+    std::optional<Instant> until = announce_until(now);
     if (!until) return;
+    if (*until > now && !steering_.may_announce(holding_, now)) until = Instant();
     announcer_.hold_until(*until);
     const bool holding = *until > now;
     if (std::exchange(holding_, holding) == holding) return;

@@ -57,6 +57,25 @@ TEST_F(SiteEndTest, ObeysOnlyNewerOrdersFromAController) {
   EXPECT_FALSE(site->announcement.announced);
 }
 
+TEST_F(SiteEndTest, AsksForOrdersBeforeItAnnouncesAfterALongAbsence) {
+  order(controller, 5, ExportAction::announce);
+  ASSERT_TRUE(run_until([&] { return !reports.empty() && reports.back().confirmed(); }));
+  const Instant left = Clock::now();
+  EXPECT_TRUE(site->end.may_announce(true, left));
+  EXPECT_TRUE(site->end.may_announce(false, left + 2s));
+
+  EXPECT_FALSE(site->end.may_announce(false, left + 1h));
+  EXPECT_TRUE(run_until([&] { return !reports.back().confirmed(); }));
+  EXPECT_FALSE(site->end.may_announce(false, left + 1h + 900ms));
+  EXPECT_TRUE(site->end.may_announce(false, left + 1h + 1s));  // No leader has answered.
+  EXPECT_TRUE(site->end.may_announce(true, left + 2h));
+
+  const Instant back = Clock::now();
+  EXPECT_TRUE(site->end.may_announce(true, back - 1h));
+  order(controller, 6, ExportAction::withdraw);
+  EXPECT_TRUE(site->end.may_announce(false, back));
+}
+
 TEST_F(SiteEndTest, IgnoresTheLeaderOfAStoreThatWasReplaced) {
   order(controller, 5, ExportAction::withdraw, 200);
   order(controller, 6, ExportAction::announce, 100);

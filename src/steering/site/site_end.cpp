@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::uint32_t kStoredFormat = 1;
 constexpr Duration kWaitForOrders = 2s;
+constexpr Duration kLongAbsence = 3s;
+constexpr Duration kWaitAfterAbsence = 1s;
 constexpr Duration kRefusalShown = 3s;   // A leader repeats refused orders every second.
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
 
@@ -133,6 +135,19 @@ bool SiteEnd::has_orders(Instant now) const {
   return confirmed_ || is_successor_ || (knows_siblings && now - started_ > kWaitForOrders);
 }
 
+bool SiteEnd::may_announce(bool is_announcing, Instant now) {
+  if (!is_announcing && in_touch_at_ && now - *in_touch_at_ >= kLongAbsence) {
+    if (now - asked_at_ >= kLongAbsence) {
+      asked_at_ = now;
+      confirmed_ = false;  // A leader answers that with its orders.
+      send_reports();
+    }
+    if (now - asked_at_ < kWaitAfterAbsence) return false;
+  }
+  in_touch_at_ = now;
+  return true;
+}
+
 void SiteEnd::load_orders() {
   try {
     if (!std::filesystem::exists(orders_file_.path())) return;
@@ -160,6 +175,7 @@ void SiteEnd::take_leaders_orders(const mesh::Peer& from, ByteView payload) {
   for (const auto& [neighbour, filter] : orders->filters()) filters[neighbour] = unpack_filter(filter);
   if (!take_orders(std::move(*orders))) return;
   confirmed_ = true;
+  in_touch_at_ = Clock::now();
   filters_.take(std::move(filters), orders_.generation(), Clock::now());
   hooks_.filter(filters_.at(Clock::now()));
 }

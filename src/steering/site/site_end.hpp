@@ -52,6 +52,9 @@ class SiteEnd {
 
   /// False just after a start, while the leader or a sibling may yet say that the disk's orders are old.
   [[nodiscard]] bool has_orders(Instant now) const;
+  /// For whenever all else lets the site announce. One that has been out of touch may have been drained
+  /// meanwhile, so before it begins again it gives the leader a moment to say so.
+  bool may_announce(bool is_announcing, Instant now);
 
  private:
   [[nodiscard]] const config::Machine& self() const { return *node_.config().find_machine(node_.self().id); }
@@ -82,6 +85,8 @@ class SiteEnd {
   Instant refusing_until_;  // It has lately had orders from a store that was replaced.
   HeldFilters filters_;
   Instant started_ = Clock::now();
+  std::optional<Instant> in_touch_at_;  // When it last had orders, or could announce.
+  Instant asked_at_;
 
   Siblings siblings_;
   size_t machines_in_service_;
