@@ -59,6 +59,11 @@ class LoneVoter {
     voter_->step({{kSelf, batch}}, now);
   }
 
+  void supersede_last_claim() {
+    last_claim_ = supersede(last_claim_);
+    settle_last_claim(State::freed);
+  }
+
   void hear(Reach reach) {
     reach.set_voter(kSelf.value);
     Reaches kept;
@@ -349,6 +354,15 @@ TEST(Voter, WhenFullItStoresOnlyWhatBecameOfItsOwnClaims) {
   EXPECT_EQ(voter.claim('b'), Vote::Kind::abstain);
   voter.settle_last_claim(State::released);
   EXPECT_EQ(disk.end(), 2);
+}
+
+TEST(Voter, WhenFullItStillStoresThatAClaimIsSuperseded) {
+  FakeStore disk;
+  LoneVoter voter(disk);
+  EXPECT_EQ(voter.claim('a'), Vote::Kind::yes);
+  disk.full = true;
+  voter.supersede_last_claim();
+  EXPECT_GT(disk.end(), 1);
 }
 
 TEST(Voter, ADiskWithNoByteToSpareIsClearedWhenItsKeysHaveExpired) {

@@ -8,6 +8,6 @@
 
 **Found on the way.** The property test showed that a voter dropped a release beside any outcome, so a late copy of its claim could lead a superseded failure. It now keeps such releases.
 
-A model tester then raced two repeats. Neither superseded the other, and the 422 of one replaced the receipt of the other. A success now leads any failure, and a repeat that is shown a new rival yields.
+A model tester then raced two repeats. Neither superseded the other, and the 422 of one replaced the receipt of the other. A success now leads any failure, and a repeat that is shown a new rival yields. The same tester showed that a full voter dropped the new record, so that `not-run` failed. It may now use the reserve.
 
 **Tests.** `Attempts.GiveOneVerdictInEveryOrderOfArrival`, `models/supersede.pml`, `test_a_late_error_hides_neither_the_receipt_nor_the_loss_of_a_retry`.

@@ -292,7 +292,8 @@ void Voter::answer_batch(NodeId from, std::string_view batch, Letters& outputs) 
       continue;
     }
     // The reserve is for its own claims and their successors. Those that it refuses would use it up.
-    if (full_ && !attempt.is_supplied() && !run_->book.state_of(attempt)) continue;
+    if (full_ && !attempt.is_supplied() && !attempt.is_supersession() && !run_->book.state_of(attempt))
+      continue;
     attempt.time_s = 0;
     attempt.stamp = layout_.open_term(range_of(attempt.key)).number;
     run_->book.apply(attempt, item->blob, Via::owner);
