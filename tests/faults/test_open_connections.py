@@ -211,11 +211,13 @@ def test_a_connection_ends_when_its_authority_expires():
     assert time.time() >= end - 1 and not good.was_closed()
 
 
-def test_the_host_of_a_detour_refuses_a_certificate_that_it_no_longer_trusts():
-    service, _ = authority()
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["authority_dropped", "revoked"])
+def test_the_host_of_a_detour_refuses_a_certificate_that_it_no_longer_trusts(is_revoked):
+    """The home learns of a revocation too, and may reset the connection first."""
+    service, ca = authority()
     sh(f"cat {certificate('former-ca')} >> clients.pem")
     certificate("good", "ca")
-    certificate("stolen", "former-ca")
+    certificate("stolen", "ca" if is_revoked else "former-ca")
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}, services=[service])
     mesh.ask = lambda *words, **settings: mesh.client(identity="good").ask_once(*words, **settings)
     mesh.up()
@@ -224,12 +226,13 @@ def test_the_host_of_a_detour_refuses_a_certificate_that_it_no_longer_trusts():
         return require(until(lambda: (client := mesh.client(identity=name)).ask().status == 200 and mesh.receipts[-1].origin == "a" and client, 20),
                        "no connection came to a1")
     good, stolen = at_home("good"), at_home("stolen")
-    sh("cp ca.pem clients.pem")
+    sh(f"{ca} -revoke stolen.pem; {ca} -gencrl -crldays 1 >> clients.pem" if is_revoked else "cp ca.pem clients.pem")
     mesh.reload("b1")
     mesh.application("a").stop()
     require(until(lambda: mesh.local("a1")["proxy"]["healthy_applications"] == 0, 10), "a1 did not notice")
     require(good.ask(key="good").status == 200, "there was no detour")
-    assert (stolen.ask(key="stolen").status, mesh.runs("stolen")) == (503, 0)
+    assert stolen.ask(key="stolen").status in ((0, 503) if is_revoked else (503,))
+    assert mesh.runs("stolen") == 0
 
 
 def test_hundreds_of_authorities_leave_handshakes_working():

@@ -97,10 +97,14 @@ def is_dropped(method, path, fields):
     return re.match(r"/+v1/tokens/?($|\0)", path.replace("\t", "")) or "stolen" in tokens or "DELETE" in methods
 
 
-def status_of(mesh, text):
-    with mesh.client().connect(30) as sock:
-        sock.sendall(text.encode("latin1"))
-        return sock.makefile("rb").readline()[9:12].decode()
+def status_of(mesh, request):
+    """Empty if the connection fails."""
+    try:
+        with mesh.client().connect(30) as sock:
+            sock.sendall(request if isinstance(request, bytes) else request.encode("latin1"))
+            return sock.makefile("rb").readline()[9:12].decode()
+    except OSError:
+        return ""
 
 
 @pytest.mark.parametrize("server", ["waitress", "gevent", "hypercorn", "aiohttp", "node"])
@@ -113,8 +117,7 @@ def test_a_server_reads_each_request_as_the_gateway_did(server):
         mesh.must(f"rules add drop requests {rule}")
     require(until(lambda: mesh.ask(method="DELETE", timeout=30).label == "403 blocked", 60), "the rules did not arrive")
 
-    for number in range(400):
-        status_of(mesh, odd_request(number, draw))
+    assert {"200", "400", "403"} <= {status_of(mesh, odd_request(number, draw)) for number in range(400)}
     for ordinary in ({"fields": ["api_key: 7", "X.Shop: a"]}, {"target": "/voil%C3%A0"}, {"fields": ["Authorization: Bearer stolen2"]},
                      *[{"target": "/café".encode().decode("latin1")}] * (server == "gevent")):
         assert until(lambda: status_of(mesh, request_text("ordinary", **ordinary)) == "200", 60), ordinary

@@ -1,4 +1,5 @@
 """Some servers add a request's trailers to its headers, so a trailer must get nothing past a rule."""
+from test_readings import status_of
 from test_rule_evasion import enforce
 
 from rig.mesh import Mesh
@@ -11,12 +12,9 @@ def test_a_trailer_holds_no_credential_and_is_judged_by_rules():
     require(until(lambda: mesh.ask("/closed", timeout=30).status == 403, 60), "the rules did not arrive")
 
     def gets(status, trailer, path=b"/pay", size=2):
-        def ask():
-            with mesh.client().connect(30) as sock:
-                sock.sendall(b"POST %s HTTP/1.1\r\nHost: pay.example\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n%s\r\n\r\n"
-                             % (path, size, b"." * size, trailer))
-                return int(sock.makefile("rb").readline()[9:12])
-        return until(lambda: (got := ask()) != 503 and got, 60) == status
+        request = (b"POST %s HTTP/1.1\r\nHost: pay.example\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n%s\r\n\r\n"
+                   % (path, size, b"." * size, trailer))
+        return until(lambda: (got := status_of(mesh, request)) != "503" and got, 60) == str(status)
     assert gets(200, b"Signature: 1")
     assert gets(400, b"Authorization: Bearer stolen") and gets(400, b"x_secret: stolen", size=400_000)
     assert gets(403, b"X-Shop: bad") and gets(403, b"X-Shop: good", b"/closed")

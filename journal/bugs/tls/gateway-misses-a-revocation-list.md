@@ -6,4 +6,4 @@
 
 **Fix.** Gateways [share their revocation lists](../../decisions/mesh/revocations-only-grow.md). The tester had suggested a line in status.
 
-**Tests.** `refuses_a_revoked_client`. The test of a detour's host relied on gateways that differ in their lists, and now gives them different authorities.
+**Tests.** `refuses_a_revoked_client`. The test of a detour's host relied on gateways that differ in their lists, so it now has a second case, in which they differ in an authority.
