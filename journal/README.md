@@ -37,6 +37,7 @@ The journal records why Seawall is built as it is: each problem, the options wit
 - [A light soak on the present ledger](measurements/soak-on-the-present-ledger.md)
 - [Where the first release stood](measurements/starting-figures.md)
 - [What the fixes since 0.4.0 cost](measurements/cost-since-0.4.0.md)
+- [What the fixes since 0.5.0 cost](measurements/cost-since-0.5.0.md)
 - [Ten million random ids through the hiding](measurements/random-ids.md)
 
 ## Bugs

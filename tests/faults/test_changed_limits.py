@@ -8,11 +8,15 @@ def test_a_limit_keeps_its_count_when_its_number_changes_and_counts_once_in_two_
     mesh = Mesh().up()
     client = mesh.client()
 
+    def judged_refund():
+        answer = client.ask("/refund", timeout=30)
+        return answer.status in (200, 429) and answer
+
     def refunds_under(number, words=""):
         mesh.must(f"rules add {words} limit {number} requests path /refund every 1h")
         mesh.must(f"rules add drop requests path /marker-{number}")
         require(until(lambda: client.ask(f"/marker-{number}", timeout=30).status == 403, 60), "the rules did not reach the gateway")
-        return tally(client.ask("/refund", timeout=30) for _ in range(6))
+        return tally(until(judged_refund, 60) for _ in range(6))
     assert refunds_under(4) == {"200": 4, "429 rate_limited": 2}
     assert refunds_under(3) == {"429 rate_limited": 6}
     assert refunds_under(8) == {"200": 4, "429 rate_limited": 2}

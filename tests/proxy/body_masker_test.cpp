@@ -190,6 +190,8 @@ TEST_F(Bodies, UnderAServersDefaultTypeOnlyJsonAndMarkupChangeTheirLength) {
     EXPECT_EQ(relayed(fields, R"(s:9:"10.0.0.40";)"), R"(s:9:"000.0.0.0";)");
     EXPECT_EQ(relayed(fields, R"(["http://10.0.0.40/2"])"), R"(["https://a/2"])");
     EXPECT_EQ(relayed(fields, "<p>10.0.0.40</p>"), "<p>0.0.0.0</p>");
+    EXPECT_EQ(relayed(fields, "\n <!DOCTYPE html>10.0.0.40"), "\n <!DOCTYPE html>0.0.0.0");
+    EXPECT_EQ(relayed(fields, "\n<at 10.0.0.40"), "\n<at 000.0.0.0");
   }
 }
 

@@ -8,4 +8,6 @@
 
 **Wrong guess.** Ties were first heeded in every body of unknown format. The property test then found framed JSON and untyped text that were withheld when they came byte by byte. Now the type must say protobuf, or the body must have a control byte. With that, none of its 6,000 bodies is withheld for a tie.
 
+**Cost.** A model tester showed that a row of delimited messages is now withheld if it names only a look-alike, such as 210.0.0.14 beside a hidden 10.0.0.14. Before, 208 of 1,250 such bodies with the hidden address leaked it. Walking the row would mend both, and was not built.
+
 **Tests.** `Bodies.ANestedMessageThatBeginsLikeTextIsReadByItsLaterBytesOrWithheld`, `Bodies.WhatIsCalledProtobufAndIsNoneIsNotEdited`.

@@ -8,6 +8,8 @@
 
 **Passed over.** Shortening a plain sentence when no digit stands before the address. It would have kept 14 tests' expectations, but is one more guess.
 
+**Wrong guess.** At first no blank could stand before the markup. A model tester showed that templates often begin with a line feed, and their forms' links were zeroed. Behind blanks, `<!DOCTYPE`, `<html` and `<?xml` now count.
+
 **Cost.** A plain sentence now reads `000.0.0.0`, and its links are not pointed at the service.
 
 **Tests.** `Bodies.UnderAServersDefaultTypeOnlyJsonAndMarkupChangeTheirLength`, `Bodies.AByteThatNoTextHasPadsAMaskOrComesTooLate`.
