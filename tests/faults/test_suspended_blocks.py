@@ -23,7 +23,7 @@ def test_a_suspended_block_follows_its_protection_under_a_leader_of_the_last_rel
     restart(OLD, "c-1")
     restart(OLD, "s1") if event == "a_site_restarts" else mesh.must("rules clear protected")
     mesh.await_service()
-    assert until(is_right, 30)
+    assert until(is_right, 3)
     for name in ("c-1", "s1"):
         restart(NEW, name)
     mesh.await_service()
