@@ -47,7 +47,7 @@ void TextMasker::mask(std::string& part, bool is_last) {
     if (edit.offset < copied) continue;
     masked.append(part, copied, edit.offset - copied).append(edit.text);
     copied = edit.offset + edit.length;
-    has_moved_bytes_ |= edit.text.size() != edit.length;
+    has_moved_bytes_ |= !edit.is_padded;
     ++edits_;
   }
   is_spoiled_ |= may_be_damaged(is_last);
@@ -75,7 +75,7 @@ void TextMasker::mask(std::vector<Field>& fields) {
 }
 
 void TextMasker::survey(std::string_view part) {
-  const bool may_move_bytes = has_moved_bytes_ || (!options.keeps_length && !options.is_field);
+  const bool may_move_bytes = (has_moved_bytes_ || !options.keeps_length) && !options.is_field;
   if ((options.may_have_checksum || options.format == Format::protobuf || may_move_bytes) &&
       first_binary_ == UINT64_MAX) {
     if (const size_t at = find_binary(part); at != std::string_view::npos)
@@ -267,6 +267,7 @@ std::vector<TextMasker::Edit> TextMasker::find_edits(std::string_view text, size
     } else {
       edits.push_back(point_url(text, from, mention)
                           .value_or(Edit{mention.offset, mention.length, std::string(mention.mask)}));
+      edits.back().is_padded = false;
     }
   }
   const LayerOptions layers{hider_->with_ipv6(*viewer_), start_, options.format != Format::text};

@@ -47,6 +47,7 @@ class TextMasker {
     size_t length = 0;
     std::string text;
     bool spoils = false;
+    bool is_padded = true;
   };
 
   struct Find {
