@@ -145,11 +145,7 @@ void import_with_machines(Leader& leader, const Json& plan) {
         imported.stamps, [&](const auto& site) { return site.second.contains(drain_of(name)); });
     if (was_exported && !find_machine(name, leader)) continue;  // It has since been retired.
     const std::string machine = machine_named(name, leader);
-    const bool has_returned = std::ranges::any_of(leader.scheduler().state().stamps, [&](const auto& site) {
-      return is_superseded(stamp_of(imported.stamps[site.first], drain_of(name)),
-                           stamp_of(site.second, drain_of(machine)));
-    });
-    if (!has_returned && !leader.drained_machines().contains(machine)) added.insert(machine);
+    if (!leader.drained_machines().contains(machine)) added.insert(machine);
   }
   MachineNames drained = leader.drained_machines();
   drained.insert(added.begin(), added.end());
