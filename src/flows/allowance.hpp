@@ -37,11 +37,17 @@ class Allowance {
     };
     const size_t received = gain(before.received, after.received);
     const size_t sent = gain(before.sent, after.sent);
-    if (received + sent > 0)
-      full_at_ -= time_for(std::min<size_t>(2 * received + sent / 8 + kHeaderBytes, 2 * kMostBytes));
+    if (received + sent > 0) refund(2 * received + sent / 8 + kHeaderBytes);
   }
 
+  /// For bytes that are new, in order or not. They pay for two copies, since some paths repeat every packet.
+  void earn_for_new(size_t bytes) { refund(2 * bytes); }
+
  private:
+  void refund(size_t bytes) {
+    full_at_ = std::max(full_at_ - time_for(std::min<size_t>(bytes, 2 * kMostBytes)), Instant());
+  }
+
   static constexpr Duration time_for(size_t bytes) {
     return Duration(1s) / kBytesPerSecond * static_cast<std::int64_t>(bytes);
   }

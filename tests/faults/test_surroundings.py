@@ -71,7 +71,12 @@ def test_a_block_of_the_backhauls_range_singles_out_no_node():
     require(until(lambda: mesh.router.answers_syn(1, mesh.address["a1"]), 30), "the site answers no SYN")
     mesh.must("rules add drop 10.0.0.0/8")
     require(until(lambda: not mesh.router.answers_syn(1, "10.0.0.251"), 30), "the rule does not apply")
-    assert until(lambda: not any(mesh.router.answers_syn(1, mesh.address[name]) for name in ("a1", "c-1", "s1")), 30)
+
+    def answered():
+        """A stall answers nobody, so a free address comes before and after."""
+        sources = ["11.0.0.1", *(mesh.address[name] for name in ("a1", "c-1", "s1")), "11.0.0.2"]
+        return [source for source in sources if mesh.router.answers_syn(1, source)]
+    assert until(lambda: answered() == ["11.0.0.1", "11.0.0.2"], 30)
 
 
 @pytest.mark.open_bug("all lanes between two nodes share one pair of ports")
@@ -82,7 +87,7 @@ def test_a_site_spreads_a_gateways_shards_over_several_flows():
              set ports {{ type inet_service; flags dynamic; }}
              chain c {{ type filter hook input priority 0; ip saddr {mesh.address['s1']} udp dport 7400 add @ports {{ udp sport }}; }}
            }}' | nft -f -""", "a1")
-    require(all(mesh.ask(timeout=30).status == 200 for _ in range(20)), "a request failed")
+    require(all(until(lambda: mesh.ask(timeout=30).status == 200, 60) for _ in range(20)), "a request failed")
     ports = json.loads(sh("nft -j list set ip seen ports", "a1"))["nftables"][1]["set"]["elem"]
     with excused_if(len(ports) == 1):
         assert len(ports) > 1

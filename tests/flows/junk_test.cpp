@@ -81,6 +81,30 @@ TEST_P(Junk, IsNotWhatAClientSendsThatIsHeardTwice) {
   for (const auto& site : sites) EXPECT_TRUE(site->edge.windows.empty());
 }
 
+TEST(JunkMeter, ForgivesCopiesOfAWholeWindowBeyondAGap) {
+  JunkMeter meter;
+  for (int i = 0; i < 4000; ++i) {
+    meter.note_new_bytes(1340);
+    ASSERT_FALSE(meter.note_repeat(1380, {}, Instant(1h)));
+  }
+}
+
+TEST(Throttles, PassAWholeWindowOfNewBytesWithTheirCopiesAndNothingBeyondIt) {
+  const Instant now(1h);
+  const Bytes payload(1280);
+  TcpPacket segment = {.sequence = 1000, .acknowledgement = 7, .flags = packet::kAck, .payload = payload};
+  Throttles throttles;
+  throttles.impose(segment.inbound_flow(), {1000, 7}, now);
+  throttles.note_reply({.sequence = 7, .acknowledgement = 1000, .flags = packet::kAck, .window = 30'000},
+                       now);
+  int passed = 0;
+  for (int i = 0; i < 6000; ++i, segment.sequence += payload.size()) {
+    for (int copy = 0; copy < 2; ++copy) passed += throttles.admits(segment, 1320, false, now) ? 1 : 0;
+  }
+  EXPECT_GE(passed, 6000);
+  EXPECT_LT(passed, 6400);
+}
+
 INSTANTIATE_TEST_SUITE_P(, Junk, kEitherTcpAndFamily);
 
 }  // namespace

@@ -29,6 +29,13 @@ Only the last was built. The others were rejected on paper.
 - The filter's window is one word in a table of 4,096, so threads write it without a lock. A flow that loses its place
   gets it back at the gateway's next request.
 
+## A wrong guess
+
+At first only bytes that the gateway had acknowledged earned allowance, and a throttled flow paid for its new bytes too. A model
+tester sent 8 MiB over a line that repeated every packet. The copies of one flight set off the throttle, which then dropped
+the next flight, and the upload took 17 to 44 s in place of 1.5. Now new bytes pay for two copies at both ends, in order or
+not, and pass a throttle free of charge within the window (`JunkMeter` and `Throttles` in `tests/flows/junk_test.cpp`).
+
 ## Cost
 
 A connection takes 32 bytes more at its gateway. While no flow is throttled, a clean packet costs the filter one

@@ -92,7 +92,11 @@ void ConnectionTable::handle_frame(NodeId sender, const Frame& frame, Instant no
     const bool has_useless_bytes = known->second.tracker.has_useless_bytes(*segment);
     const bool has_news = known->second.tracker.note_inbound(*segment);
     if (has_news) known->second.last_progress = now;
-    if (has_useless_bytes || !has_news) charge_repeat(way, *known, frame.ip.size(), now);
+    if (has_useless_bytes || !has_news) {
+      charge_repeat(way, *known, frame.ip.size(), now);
+    } else {
+      known->second.junk.note_new_bytes(segment->payload.size());
+    }
     stalls_.note_heard(known->first, known->second, *segment, now);
     return tcp_.receive(*segment, frame.ip, now);
   }

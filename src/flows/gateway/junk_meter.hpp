@@ -13,6 +13,8 @@ class JunkMeter {
   /// A packet without the connection's numbers. Anyone can forge those, so progress excuses none.
   bool note_stray(Instant now) { return !strays_.spend(kMaxPacketBytes, now) && may_tell(now); }
 
+  void note_new_bytes(size_t bytes) { repeats_.earn_for_new(bytes); }
+
   /// A segment of the connection that brought nothing of use.
   bool note_repeat(size_t bytes, Position position, Instant now) {
     repeats_.earn(std::exchange(position_, position), position);

@@ -25,10 +25,13 @@ class Throttles {
   struct Throttle {
     Instant until;
     Position position;
+    std::uint32_t forwarded = 0;  // the end of the client's bytes that have passed
+    std::uint32_t window = 0;     // the gateway's, at its widest scale
     Allowance<kBytesPerSecond, 256 << 10> near;
     Allowance<kBytesPerSecond, 8 << 10> far;
 
     bool move_to(Position fresh);
+    [[nodiscard]] bool is_new(const packet::TcpPacket& segment) const;
   };
 
   Throttle* find(const packet::Flow& flow, Instant now);
