@@ -29,7 +29,7 @@ struct ShardReport {
     }
   };
 
-  /// At present. Summed over shards, the last three count those that are so.
+  /// At present. Summed over shards, the last four count those that are so.
   struct Levels {
     std::uint64_t requests = 0;          ///< That wait for a verdict or an answer.
     std::uint64_t at_applications = 0;   ///< Streams included.
@@ -37,6 +37,7 @@ struct ShardReport {
     std::uint64_t congested = 0;         ///< Answers are piling up on the way to another gateway.
     std::uint64_t transferring = 0;      ///< A request or an answer on its way holds the drain.
     std::uint64_t awaiting_outcome = 0;  ///< The end of the drain would lose one.
+    std::uint64_t lingering = 0;  ///< Or a body that an application has accepted. Only its last stage waits.
 
     Levels& operator+=(const Levels& more) {
       requests += more.requests;
@@ -45,6 +46,7 @@ struct ShardReport {
       congested += more.congested;
       transferring += more.transferring;
       awaiting_outcome += more.awaiting_outcome;
+      lingering += more.lingering;
       return *this;
     }
   };

@@ -1,4 +1,4 @@
-"""An application that stops reading at the end of a JSON value must not get that end of an unfinished request."""
+"""An application that stops reading at the end of a JSON value acts on a request that its client has not finished."""
 import json
 import time
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from rig.mesh import Mesh
-from rig.shell import sh, spawn
+from rig.shell import require, sh, spawn, until
 
 APPLICATION = """package main
 import ("encoding/json"; "fmt"; "net/http"; "time")
@@ -31,7 +31,7 @@ def test_a_batch_is_paid_once_if_its_client_dies_before_the_last_chunk(payouts, 
     client = mesh.client()
     client.connect().sendall(b"POST /pay HTTP/1.1\r\nHost: pay.example\r\nIdempotency-Key: batch\r\nX-API-Key: merchant\r\n"
                              b"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n" % (len(body), body))
-    time.sleep(0.25)
+    require(until(lambda: "paid batch" in mesh.log("app"), 60), "it did not arrive")
     client.close()
     time.sleep(2)
     mesh.ask(key="batch", body=iter([body]))

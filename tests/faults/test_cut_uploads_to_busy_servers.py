@@ -8,7 +8,7 @@ import pytest
 from rig.certificates import certificate
 from rig.client import request_bytes
 from rig.mesh import Mesh
-from rig.shell import spawn, until
+from rig.shell import require, spawn, until
 
 SERVER = """
 import http.server, ssl, sys, time
@@ -19,6 +19,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_header('Content-Length', 0)
         self.end_headers()
     def do_POST(self):
+        print('began', self.path, flush=True)
         time.sleep(3)
         print('read', len(self.rfile.read(int(self.headers['Content-Length']))), flush=True)
         self.do_GET()
@@ -40,7 +41,7 @@ def cut_and_retry(kind):
     spawn("app", f"{sys.executable} server.py {kind}", "app-a")
     client, body = mesh.up().client(), b"x" * 2_000_000
     client.connect().sendall(request_bytes("/batch", "batch", body)[:400_000])
-    time.sleep(0.3)
+    require(until(lambda: "began /batch" in mesh.log("app"), 60), "it did not arrive")
     client.close()
     time.sleep(4)
     label = until(lambda: mesh.ask("/batch", "batch", body).label.removeprefix("409 key_running"), 60)

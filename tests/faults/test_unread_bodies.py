@@ -1,4 +1,5 @@
 """A request body that its handler leaves unread must not become part of the next client's request."""
+import contextlib
 import sys
 import time
 from pathlib import Path
@@ -162,11 +163,15 @@ http.server.ThreadingHTTPServer(("", 8080), Request).serve_forever()
 
 
 def test_an_unread_body_is_not_run_as_requests():
+    def is_served(method):
+        with contextlib.suppress(OSError), mesh.client().connect(60) as sock:
+            sock.sendall(request_bytes(f"/outer-{method}", method=method, body=request_bytes("/inner", body=b"")))
+            return sock.recv(100).startswith(b"HTTP/1.1 200")
     mesh = Mesh(own_applications=True)
     Path("server.py").write_text(HTTP_SERVER)
     spawn("server", f"{sys.executable} server.py", "app-a")
     mesh.up()
     for method in ("GET", "POST"):
-        assert until(lambda: mesh.ask(f"/outer-{method}", method=method, body=request_bytes("/inner", body=b""), timeout=60).status == 200, 60)
+        assert until(lambda: is_served(method), 60)
         assert until(lambda: f"closed behind /outer-{method}" in mesh.log("server") or "/inner" in mesh.log("server"), 60)
     assert "/inner" not in mesh.log("server")

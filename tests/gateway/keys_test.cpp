@@ -401,6 +401,12 @@ TEST_F(EarlyAnswers, ARejectionInMidUploadKeepsItsKey) {
   EXPECT_EQ(runs(), 1);
 }
 
+TEST_F(EarlyAnswers, ARejectionKeepsItsKeyEvenIfTheClientWentOn) {
+  EXPECT_EQ(answer_early(400, upload.size()), "answered");
+  EXPECT_THAT(retry(), testing::AnyOf("replayed", "key_outcome_lost"));
+  EXPECT_EQ(runs(), 1);
+}
+
 TEST_F(EarlyAnswers, ADeclineInMidUploadLeavesItsRetryToRun) {
   EXPECT_EQ(answer_early(401, 400'000), "answered");
   EXPECT_EQ(retry(), "answered");

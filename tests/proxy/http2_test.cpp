@@ -59,6 +59,13 @@ TEST_F(Http2, ARequestArrivesAsHttp1WouldHaveSentIt) {
   EXPECT_EQ(got.trailers[0].value, "7");
 }
 
+TEST_F(Http2, AnEmptyBodyReachesAServerOfHttp1WithALength) {
+  H2Peer client(rig.connect());
+  client.send(h2_head(1, "POST", "/capture", false) + h2_data(1, "", true));
+  EXPECT_EQ(client.await_response(1).body, "/capture");
+  EXPECT_TRUE(application.receipts().at(0).head.has_item("Content-Length", "0"));
+}
+
 TEST_F(Http2, WhatCouldSmuggleARequestEndsOnlyItsStream) {
   H2Peer client(rig.connect());
   client.send(h2_head(1, "GET", "/", true, {{"x", "a\r\nEvil: 1"}}) + h2_head(3, "GET", "/ HTTP/1.1", true) +

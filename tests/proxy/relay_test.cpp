@@ -364,6 +364,22 @@ TEST_P(Relays, ASuccessThatHasBegunIsCutIfItsBodyIsNeverDelivered) {
   }
 }
 
+// A stall of a second makes it the answer to a stalled upload, which is not stored.
+TEST_P(Relays, ARejectionInMidUploadIsStored) {
+  application.handle_raw([](Peer& peer) {
+    peer.receive();
+    peer.send(answer_text(413, "no"));
+    peer.read_to_end();
+  });
+  const std::string start =
+      request("POST /", "Idempotency-Key: a\r\nContent-Length: 900000\r\n") + rows(300'000);
+  EXPECT_TRUE(eventually([&] {
+    EXPECT_EQ(connect().ask(start).value().body, "no");
+    return std::ranges::any_of(rig.all_reports(),
+                               [](const Report& report) { return report.answer.has_value(); });
+  }));
+}
+
 TEST_P(Relays, AKeyedStreamThatIsWithheldMidwayIsCutWhileItGoesOn) {
   const auto turn = std::make_shared<std::counting_semaphore<>>(0);
   application.handle([turn](Peer& peer, const Answer&) {

@@ -9,4 +9,6 @@ The gateway can now also act at once when an HTTP/2 client cancels [a blocked up
 
 **Cost.** The retry of a cut upload gets 409 until an operator resolves its key. [The decision](../../decisions/proxy/no-word-frees-a-sent-request.md) has the alternative.
 
+**It caused a bug.** A drain's last stage cut slow keyed uploads after about two minutes, as that used to free their keys. It now waits ten minutes for them, during which a lone gateway serves nobody else.
+
 **Tests.** `AnUploadThatWasCutDoesNotRunAgain`, `EarlyAnswers`, and `has_acted_on_its_start`. Several tests asserted that the retry runs, and now assert that it does not.

@@ -125,6 +125,7 @@ void Shard::report() {
   report_.levels.congested = router_.is_congested() ? 1 : 0;
   report_.levels.transferring = server_.is_transferring() ? 1 : 0;
   report_.levels.awaiting_outcome = server_.awaits_outcome() ? 1 : 0;
+  report_.levels.lingering = server_.lingers_in_drain() ? 1 : 0;
   if (ipc::bytes_of(report_) != ipc::bytes_of(reported_))
     node_.channel().send(ipc::Subject::proxy, ipc::bytes_of(report_));
   report_.counts = {};

@@ -294,10 +294,10 @@ void Supervisor::advance_drain(Instant now) {
   if (!drain_) return;
   const ShardReport::Levels all = levels();
   if (all.transferring > 0) drain_->on_transfer(now);
-  if (all.awaiting_outcome > 0) drain_->on_open_outcome(now);
+  const size_t lingering = has_reached(Drain::Stage::shutting) ? all.lingering : 0;
+  if (all.awaiting_outcome + lingering > 0) drain_->on_open_outcome(now);
   // Once the last session with a site has ended, no client can be heard or answered.
   const size_t clients = has_had_site_ && !has_site ? 0 : admission_.connections();
-  const size_t lingering = has_reached(Drain::Stage::shutting) ? all.transferring : 0;
   drain_->tick(now, clients + all.requests + all.at_applications + lingering);  // guests too
   // The settings bound a drain, and the unit cannot know them.
   sd_notify(0, "EXTEND_TIMEOUT_USEC=60000000");

@@ -20,7 +20,8 @@ Work Exchange::work(Instant begun_before) {
   using enum Work::Kind;
   if (request_.began() >= begun_before) return {};
   if (reply_.websocket != nullptr) return reply_.websocket->work();
-  if (holds_claim()) return {reply_.is_blocked() || !request_.is_whole() ? claimed_transfer : outcome, key_};
+  if (holds_claim() && !request_.is_whole()) return {claimed_upload, key_};
+  if (holds_claim()) return {reply_.is_blocked() ? claimed_transfer : outcome, key_};
   if (asked_ != Instant() && phase() == Phase::waiting && !is_safe_method(request_.head().method))
     return {outcome};
   if (reply_.is_blocked() || (is_call_ && Clock::now() - request_.began() < kLongestCall)) return {transfer};

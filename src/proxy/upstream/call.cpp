@@ -38,7 +38,7 @@ bool accepts(int status) {
 }
 
 /// A body that is already whole gets a plain length, which every application understands. An empty one keeps
-/// its chunks, since some proxies repeat a request that has no body.
+/// its chunks, since some proxies repeat a request that has no body. A client of HTTP/2 has sent none.
 Framing framing_for(IncomingRequest& request, const Service& service) {
   const Framing framing = request.framing();
   const Head& head = request.head();
@@ -49,8 +49,10 @@ Framing framing_for(IncomingRequest& request, const Service& service) {
     return needs_chunks ? Framing{Framing::Kind::chunked} : framing;
   }
   const size_t size = request.start_of_body().size();
-  const bool gets_length = framing.kind == Framing::Kind::chunked && request.trailers().empty() &&
-                           (size > 0 || is_safe_method(head.method));
+  const bool stays_open_ended =
+      size == 0 && !is_safe_method(head.method) && (head.version != 20 || service.application_http2);
+  const bool gets_length =
+      framing.kind == Framing::Kind::chunked && request.trailers().empty() && !stays_open_ended;
   return gets_length ? Framing::of_length(size) : framing;
 }
 

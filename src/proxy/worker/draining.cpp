@@ -6,7 +6,8 @@ namespace seawall::proxy {
 
 /// For the supervisor to hear of a request, before it may end a drain.
 constexpr Duration kTimeToReport = 1s;
-constexpr Duration kReviewPeriod = 250ms;
+/// A stranger can upload for ever, and meanwhile a lone gateway serves nobody.
+constexpr Duration kLongestForUploads = 10min;
 
 // What came during the drain counts only in the last stage, or a lone gateway would never get there. That
 // stage lasts for as long as an outcome is awaited, so at its usual end no further request may run.
@@ -20,8 +21,9 @@ void Server::sweep_for_drain(Instant now) {
     const Work work = predates_drain || is_closing() ? carrier.work(Fiber::kNever) : Work();
     if (work.may_be_cut()) return work.kind;
     if (!is_closing()) return std::max(transfer, carrier.work(drain_stage_since_).kind);
-    // Without its client, an upload frees its key, and a response is read to its end and stored.
+    // Without its client, a response is read to its end and stored.
     if (work.kind == claimed_transfer && overtime >= kClientPatience) carrier.evict(true);
+    if (work.kind == claimed_upload && overtime >= kLongestForUploads) carrier.evict(true);
     return outcome;
   };
   for (const auto& [key, guest] : guests_)
@@ -29,13 +31,13 @@ void Server::sweep_for_drain(Instant now) {
   for (const Seat& seat : seats_) {
     if (seat.connection) drain_work_ = std::max(drain_work_, kind_of(*seat.connection, seat.predates_drain));
   }
-  // The process's end would take from their handlers the bodies that they have accepted and not yet read.
-  const bool has_pooled = std::ranges::any_of(services_, [](const auto& entry) {
+}
+
+bool Server::lingers_in_drain() const {
+  if (!context_.conditions.draining() || Clock::now() >= context_.lingering.latest()) return false;
+  return !context_.lingering.empty() || std::ranges::any_of(services_, [](const auto& entry) {
     return entry.second->application_http2 && entry.second->pool.connections() > 0;
   });
-  if (now < context_.lingering.latest() && (has_pooled || !context_.lingering.empty()))
-    drain_work_ = std::max(drain_work_, is_closing() ? outcome : transfer);
-  if (drain_work_ != none) sweeper_.set_no_later_than(now + kReviewPeriod);
 }
 
 }  // namespace seawall::proxy

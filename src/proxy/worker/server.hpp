@@ -98,6 +98,8 @@ class Server {
   /// Whether anything held a drain at the last sweep, and whether that was an outcome.
   [[nodiscard]] bool is_transferring() const { return drain_work_ != Work::Kind::none; }
   [[nodiscard]] bool awaits_outcome() const { return drain_work_ == Work::Kind::outcome; }
+  /// Whether the drain's end would take from handlers the bodies that they have accepted and not yet read.
+  [[nodiscard]] bool lingers_in_drain() const;
   /// The counts since the last call.
   Counters take_counters() {
     context_.counters.lost_log_lines() = context_.access_log.take_lost_lines();

@@ -13,6 +13,7 @@ struct Work {
     backlog,           ///< Bytes that a client has yet to take. A hold adds none to them.
     transfer,          ///< A request or a response that the client can safely ask for again.
     claimed_transfer,  ///< A request that holds a claim, and waits for its client.
+    claimed_upload,    ///< One whose application has a part of it, so that a cut loses its outcome.
     outcome,           ///< A request that may change something, and waits for its application.
   };
 
