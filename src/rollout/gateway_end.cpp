@@ -96,11 +96,12 @@ class GatewayEnd::Shell {
 
  private:
   void tell_rules(const http::Respond& respond) {
-    const auto work = [layers = logic_.archive().layers()] {
+    const auto work = [layers = logic_.archive().layers(), partners = partners().message()] {
       const DeltaPtr all = fold(layers);
       if (!all) throw Error("its rules are damaged");
       wire::Served served;
       served.mutable_pages()->Assign(all->pages.pages.begin(), all->pages.pages.end());
+      served.set_partners(partners);
       return encode(served);
     };
     thread_.run(work, [respond](Outcome<std::string> body) {

@@ -208,6 +208,8 @@ lose_the_store() {
   wait_until "status asks for a restore" eval 'operator status | grep "lon lacks the rules"'
   follow "the operator's machine, to restore" 1 lon
   (($(rules_version) > version))
+  [[ $(operator rules list --list recovered --json | jq -r '.rules[].rule') == "drop 192.0.3.0/24" ]]
+  operator rules clear recovered
   [[ $(operator rules list --json | jq 'del(.version, .rules[].since)') == "$rules" ]]
 }
 

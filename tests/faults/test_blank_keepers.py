@@ -5,7 +5,7 @@ from rig.client import tally
 from rig.mesh import Mesh
 from rig.open_bug import excused_if
 from rig.shell import require, sh, until
-from test_old_disks import assert_none_runs_again, await_answers, cut_power, pay_new, says
+from test_old_disks import assert_none_runs_again, await_answers, cut_power, pay_and_store, pay_new, says
 from test_store_recovery import THREE_ORIGINS
 
 
@@ -17,7 +17,7 @@ def wipe(mesh, *names):
 @pytest.mark.parametrize("origins", [None, THREE_ORIGINS], ids=["lone", "three"])
 def test_gateways_on_snapshots_run_no_key_again_when_every_other_disk_is_blank(origins):
     mesh = Mesh(origins).up()
-    pay_new(mesh, "early")
+    pay_and_store(mesh, "early")
     mesh.kill(*mesh.gateways())
     sh("mkdir snapshot; cp -a state-?1 snapshot/; rm -r snapshot/state-s1")
     mesh.start(*mesh.gateways())

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from test_missed_terms import await_keys, pay_at_a1_after_b1_served_alone
-from test_old_disks import await_answers, cut_power, pay_new, restore, says, snapshot, two_sites
+from test_old_disks import await_answers, cut_power, pay_and_store, pay_new, restore, says, snapshot, two_sites
 
 from rig.client import tally
 from rig.open_bug import excused_if
@@ -38,7 +38,7 @@ def test_keys_are_taken_after_only_the_controller_reboots(site, b1):
     is_served = until(takes_keys, 15)
     if not is_served:
         mesh.start("b1" if b1 == "down" else "s2")
-    with excused_if(until(takes_keys, 60)):
+    with excused_if(b1 != "woken" and until(takes_keys, 60)):
         assert is_served
     assert until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8}, 20)
     assert {mesh.runs(key) for key in keys} == {1}
@@ -84,7 +84,7 @@ def test_no_key_runs_again_when_a_site_that_is_newer_than_the_snapshot_is_delete
     mesh.install("a1")
     mesh.start("a1", "s1")
     await_keys(mesh, "without-b1")
-    keys = pay_new(mesh, "pay")
+    keys = pay_and_store(mesh, "pay")
     cut_power(mesh, "a1", "c-1", "s1")
     sh("rm -r state-c-1; mv snapshot/* .") if copy == "blocks" else restore()
     survivors = ("b1", "c-1", "s2")
@@ -119,7 +119,7 @@ def test_keys_are_taken_after_a_site_came_and_went_while_the_controller_was_off(
     await_keys(mesh, "first")
     cut_power(mesh, "a1")
     await_keys(mesh, "without-a1")
-    keys = pay_new(mesh, "pay")
+    keys = pay_and_store(mesh, "pay")
     cut_power(mesh, "c-1", "b1", "s2")
     mesh.sites["s1"] = links
     mesh.init()

@@ -2,7 +2,7 @@
 import time
 
 import pytest
-from test_old_disks import await_answers, cut_power, pay_new, restore, says, snapshot, two_sites
+from test_old_disks import await_answers, cut_power, pay_and_store, restore, says, snapshot, two_sites
 
 from rig.client import tally
 from rig.mesh import Mesh
@@ -20,7 +20,7 @@ def pay_at_a1_after_b1_served_alone(mesh):
     cut_power(mesh, "b1")
     mesh.start("a1")
     await_keys(mesh, "without-b1")
-    return pay_new(mesh, "pay")
+    return pay_and_store(mesh, "pay")
 
 
 def retry(mesh, keys):

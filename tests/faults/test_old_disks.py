@@ -58,6 +58,14 @@ def pay_new(mesh, prefix):
     return keys
 
 
+def pay_and_store(mesh, prefix):
+    """A response leaves before it is stored. Once one voter has them all, a later claim takes them to a majority's disks."""
+    keys = pay_new(mesh, prefix)
+    require(until(lambda: tally(mesh.pay(keys)) == {"200 replay": 8}, 60), "the responses were not stored")
+    require(until(lambda: mesh.ask(key=f"after-{prefix}", timeout=30).status == 200, 60), "no later key is taken")
+    return keys
+
+
 def assert_none_runs_again(mesh, keys):
     await_answers(mesh)
     assert not until(lambda: mesh.pay(keys) and any(mesh.runs(key) > 1 for key in keys), 4)
@@ -206,7 +214,7 @@ def test_a_lone_gateway_restarts_without_a_site_that_had_gone_and_serves_without
     mesh = two_sites(controllers=3).up()
     cut_power(mesh, "s1", "c-3")
     time.sleep(13)  # until their sessions have ended
-    keys = pay_new(mesh, "before")
+    keys = pay_and_store(mesh, "before")
     time.sleep(0.5)
     cut_power(mesh, "a1")
     mesh.start("a1")

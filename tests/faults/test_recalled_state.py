@@ -85,7 +85,7 @@ def test_a_blank_site_never_vouches_for_the_old_store_that_filled_it(controller)
     assert "11.0.0.1" in saved and "11.0.0.2" in saved
 
 
-def test_nodes_that_a_good_store_filled_vouch_for_it_after_a_power_cut():
+def test_after_a_power_cut_only_the_backup_of_the_rules_awaits_every_node():
     mesh = Mesh({"a": ["a1"], "b": ["b1"]}).up()
     mesh.must("rules add drop 11.0.0.1")
     proven_version_at("s1")

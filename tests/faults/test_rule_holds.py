@@ -108,14 +108,16 @@ def test_a_restore_keeps_the_lasting_rules_that_are_newer_than_the_backup():
     mesh = Mesh().up()
     mesh.must("rules add drop 11.0.0.1")
     mesh.must("rules backup rules.txt")
-    for rule in ("drop 11.0.0.2 for 1h", "drop 11.0.0.3 for 1h", "--list fraud drop 11.0.0.2", "drop requests path /refund"):
+    for rule in ("drop 11.0.0.2 for 1h", "drop 11.0.0.3 for 1h", "--list fraud drop 11.0.0.2", "--list protected allow 11.1.0.0/24",
+                 "drop requests path /refund"):
         version = mesh.json(f"rules add {rule}")["version"]
-    require(until(lambda: mesh.local("a1")["rules"]["holds"] >= version, 30), "the gateway lacks the rules")
+    require(until(lambda: mesh.local("a1")["rules"]["holds"] >= version and Path("state-a1/partners").exists(), 30), "the gateway lacks the rules")
     lose_the_store(mesh)
-    require(until(lambda: "a1" not in mesh.json("rules status")["left_behind"], 30), "the gateway is not heard")
+    require(until(lambda: '"voting": true' in mesh.ctl("--json ledger status").text, 60), "the gateway is not heard")
     assert "1 expiring" in mesh.ctl("rules restore rules.txt").text
     assert {(rule["list"], rule["rule"]) for rule in mesh.json("rules list")["rules"]} == {
-        ("manual", "drop 11.0.0.1/32"), ("recovered", "drop 11.0.0.2/32"), ("recovered", "drop requests path /refund")}
+        ("manual", "drop 11.0.0.1/32"), ("recovered", "drop 11.0.0.2/32"), ("recovered", "drop requests path /refund"),
+        ("protected", "allow 11.1.0.0/24")}
     assert not mesh.router.answers_syn(1, "11.0.0.2")
 
 

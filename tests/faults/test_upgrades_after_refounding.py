@@ -8,7 +8,7 @@ from rig.shell import require, until
 
 
 @pytest.mark.parametrize("store", ["first", "refounded"])
-def test_one_of_two_origins_takes_keys_after_its_controller_reboots_into_this_release(store):
+def test_one_of_two_origins_takes_keys_after_an_upgrade_but_awaits_the_other_after_a_reboot(store):
     mesh = MixedMesh({"a": ["a1"], "b": ["b1"]}).up()
     if store == "refounded":
         mesh.kill("c-1", wipe=True)

@@ -28,5 +28,9 @@ reboot beside a blank site. Status names the node, and `ledger force-change` giv
 Every node is present, with equal bytes and an equal clock, and the request is equal. So the mesh does the same in both. It must serve K in the second, and so charges twice in the first.
 The same holds for any loss that leaves just this state, such as disks that all drop their last synced writes in the power cut.
 
-Two narrower cases are left. Voters that need no receipts can lose what they wrote after their last word to a keeper, about 0.1 s; only a receipt for every claim would close that, at a round trip and a write each.
+A model tester checked this, and named its premises: that a mesh resumes by itself, and that its hosts offer no counter that outlasts a restore, such as a TPM's.
+
+## What is left for its cost
+
+Voters that need no receipts can lose what they wrote after their last word to a keeper. That is about 0.1 s, or a second if the keepers lose power too. A receipt for every claim would close it, at a round trip and a write each.
 And they do not await a site that was away for 10 s, and then alone carried payments while all the other keepers ran on, cut off.
