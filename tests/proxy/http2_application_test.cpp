@@ -263,11 +263,13 @@ TEST_F(HeldRequests, OneThatAGoawayIncludesGoesOnAndCanNoLongerBeRefused) {
 }
 
 TEST_F(Http2Applications, ASuccessNeedsItsBodyUnlessItsServerSaysThatItWantsNoMore) {
-  const std::string upload =
-      "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 200000\r\n\r\n" + std::string(200'000, 'b');
-  for (const auto& [status, code, expected] : {std::tuple("200", NGHTTP2_NO_ERROR, 200),
-                                               {"202", NGHTTP2_NO_ERROR, 502},
-                                               {"200", NGHTTP2_INTERNAL_ERROR, 502}}) {
+  for (const auto& [status, code, size, expected] : {std::tuple("200", NGHTTP2_NO_ERROR, 300'000, 200),
+                                                     {"202", NGHTTP2_NO_ERROR, 200'000, 502},
+                                                     {"200", NGHTTP2_CANCEL, 200'000, 200},
+                                                     {"200", NGHTTP2_CANCEL, 300'000, 502},
+                                                     {"200", NGHTTP2_INTERNAL_ERROR, 300'000, 502}}) {
+    const std::string upload = fmt::format("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n{}", size,
+                                           std::string(size, 'b'));
     application.handle_raw([status, code](Peer& peer) {
       Script script(peer);
       script.read([&] { return script.body.size() == NGHTTP2_INITIAL_WINDOW_SIZE; });

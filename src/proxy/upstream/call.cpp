@@ -442,7 +442,10 @@ bool Call::owes_body() {
 // it, since a crash would then have gone unseen too. A 202 promises to work on the body later.
 bool Call::does_without_body() {
   if (final_status_ == 202) return false;
-  if (application_.translates_to_http2()) return application_.wants_no_more();
+  if (application_.translates_to_http2()) {
+    const bool was_stream_reset = application_.was_ended_by_peer() && !application_.is_closing();
+    return application_.wants_no_more() || (!request_.is_long() && was_stream_reset);
+  }
   const bool has_closed = !(is_uploading_ || sent_whole_) || application_.was_reset();
   return !request_.is_long() && !answer_.keeps_alive() && has_closed;
 }
