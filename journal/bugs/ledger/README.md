@@ -8,6 +8,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [Answers that came after a change of voters were lost](answers-lost-on-voter-change.md)
 - [The controller waived the promise by itself](automatic-waiver.md)
 - [Deleting an awaited site ended the wait](awaited-site-is-given-up.md)
+- [One unreadable sector kept a voter out, and stopped a lone gateway's payments](bad-sector-stops-a-voter.md)
 - [Repeats of large answers aborted the gateways](big-replays-crash-voters.md)
 - [Blank keepers vouched for a snapshot](blank-keepers-vouch-for-a-snapshot.md)
 - [A retry ran again without the names of its first certificate](certificates-keys-cannot-be-found.md)
@@ -26,6 +27,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One bad bit made the last copy of the ledger discard itself](damage-after-shrinking.md)
 - [One damaged answer stopped a lone gateway](damaged-answer-stops-lone-gateway.md)
 - [One bad bit in a node's cached roster reached the whole mesh](damaged-roster-is-believed.md)
+- [A running payment was called lost beside a claim that never won](dead-losers-claim-hides-a-running-one.md)
 - [A payment that ran before a declining status ran again](declining-statuses.md)
 - [A merchant's payment was refused for another merchant's equal key](derived-keys-pass-for-random.md)
 - [A renamed certificate's retry runs again if either attempt takes a detour](detour-loses-the-key-pair.md)
@@ -167,6 +169,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A returning voter told the retry of a paid request to use a new key](stale-error-advises-a-new-key.md)
 - [A gateway that was cut off replayed an error that had been set aside](stale-error-replayed.md)
 - [An old list freed a later attempt](stale-lost-list-frees-later-attempt.md)
+- [A gateway that was stopped during a short cut left with the only copy of its responses](stop-in-a-cut-takes-the-only-copy.md)
 - [A clean stop threw away answers that no voter had](stop-throws-answers-away.md)
 - [An application's death in mid-upload freed the key](streamed-batch-runs-twice.md)
 - [A payment ran again at another default once its service gave up certificates](successor-hides-footprints.md)

@@ -58,6 +58,7 @@ A command, a check or an alert said that all was well when it was not, or accept
 - [A gateway that was removed before it was stopped refused requests and stranded keys](removed-gateway-is-cut-off.md)
 - [A restart reset every WebSocket and passthrough link beyond the 14,952nd](restart-drops-sockets-past-a-budget.md)
 - [`seawall restart` ended a healthy node whose successor could not start](restart-onto-what-cannot-start.md)
+- [A gateway's restart went ahead without a leading controller](restart-outlasts-its-leader.md)
 - [A restart refused the queued streams of a busy HTTP/2 connection](restart-refuses-queued-streams.md)
 - [A restart skipped its check of the profile while the gateway lacked anything](restart-skips-the-profile-check.md)
 - [A restart took out a node that served well on a slow or hung disk](restart-waits-for-a-slow-disk.md)

@@ -19,6 +19,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A cancelled upload gets later payments on its connection refused](cancelled-upload-keeps-its-turn.md)
 - [Checks kept a name that the application no longer accepted](checks-keep-a-refused-name.md)
 - [Some fields that name a client's address could be forged](client-address-in-other-fields.md)
+- [A key ran twice if the server's HTTP/2 window was closed](closed-window-frees-a-key.md)
 - [Lines of JSON that a crash had cut were stored as a whole answer](cut-json-lines-look-whole.md)
 - [The application's complaint about a cut upload was stored](cut-upload-error-stored.md)
 - [A broken-off batch was paid twice at a Python server with TLS](cut-upload-looks-whole-over-tls.md)

@@ -10,6 +10,7 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [A drain was forgotten with the controllers' disks](drain-lost-with-the-store.md)
 - [Any drain passed while no transit was sure](drain-passes-while-no-transit-is-sure.md)
 - [A drain straight after another site's SIGTERM took the last route](drain-straight-after-sigterm.md)
+- [A site that was drained while cut off announced when it returned](drained-site-announces-on-return.md)
 - [An old store overwrote the saved plan before any site had reported](export-before-any-site-reports.md)
 - [A drain's forecast lost the load of a link that had just been withdrawn](forecast-loses-a-lingering-load.md)
 - [A graceful withdrawal got the route damped](graceful-shutdown-passes-damping.md)
