@@ -18,6 +18,11 @@ def state_of(mesh, key):
     return mesh.ctl(f"ledger show {key}").text.partition(":")[0]
 
 
+def is_certainly_lost(mesh, key):
+    listed = mesh.ctl("--json ledger lost").text
+    return key in listed and "may_be_sent_by" not in listed
+
+
 def pause_amid(mesh, gateway, keys, status=200):
     """Its server answers when the returned event is set."""
     may_answer = threading.Event()
@@ -41,9 +46,10 @@ def pause_amid(mesh, gateway, keys, status=200):
 
 
 def retry(mesh, key):
-    """Asks until the ledger and the application could be reached."""
+    """Asks until the ledger and the application could be reached, and no earlier retry is in the way."""
     answers = []
-    until(lambda: answers.append(mesh.ask(key=key, timeout=30)) or answers[-1].status not in (0, 503), 90, 0.5)
+    until(lambda: answers.append(mesh.ask(key=key, timeout=30)) or (
+        answers[-1].status not in (0, 503) and answers[-1].label not in ("409 key_running", "409 key_held")), 90, 0.5)
     return answers[-1]
 
 
@@ -52,17 +58,17 @@ def test_a_silent_gateways_keys_expire_only_after_it_is_known_to_have_stopped():
     mesh = Mesh(THREE | {"b": ["b1", "b2"], "c": ["c1", "c2"]}, extra="[ledger]\nretention_s = 300\n").up()
     pause_amid(mesh, "b2", ["given-up"])
     mesh.kill("b2")
-    require(until(lambda: mesh.ctl("ledger stopped b2").code == 0, 60, 1), "b2 was not given up")
+    require(until(lambda: mesh.ctl("ledger stopped b2").code == 0 and is_certainly_lost(mesh, "given-up"), 90, 1), "b2 was not given up")
     may_answer = pause_amid(mesh, "c2", ["paused"])
     time.sleep(280)
-    assert until(lambda: "seawall ledger stopped c2" in mesh.ctl("ledger status").text, 120, 1)
+    assert until(lambda: "seawall ledger stopped c2" in mesh.ctl("status").text, 120, 1)
     assert retry(mesh, "paused").label == "409 key_outcome_lost"
     assert until(lambda: state_of(mesh, "given-up") == "unused", 60, 1)
 
     may_answer.set()
     mesh.signal_all("c2", signal.SIGCONT)
     assert until(lambda: (status := mesh.ctl("ledger status")).code == 0 and "ledger stopped" not in status.text, 90, 1)
-    assert retry(mesh, "paused").label in ("200 replay", "409 key_outcome_lost", "409 key_running")
+    assert retry(mesh, "paused").label in ("200 replay", "409 key_outcome_lost")
     assert mesh.runs("paused") == 1
 
 
