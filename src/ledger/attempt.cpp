@@ -105,9 +105,16 @@ const Attempt* open_original(const Attempt& outcome, const Attempts& attempts) {
   return found == attempts.end() ? nullptr : found;
 }
 
-bool reuses_key(const Attempt& later, const Attempt& outcome, Duration between, Duration retention) {
-  return later.holds_key() && !later.is_supplied() && !later.is_same(outcome) && outcome.holds_key() &&
-         !outcome.is_open() && between >= retention;
+// A voter that was paused dates an outcome late, so two uses may seem less than a retention apart. But an
+// attempt that was sent had won, which beside another takes a supersession or a quorum that has forgotten the
+// key.
+bool reuses_key(const Attempt& later, const Attempt& outcome, const Attempts& attempts, Duration between,
+                Duration retention) {
+  if (!later.holds_key() || later.is_supplied() || later.is_same(outcome) || !outcome.holds_key() ||
+      outcome.is_open() || between < retention / 2)
+    return false;
+  return between >= retention || (later.state != State::claimed && !is_superseded(later, attempts) &&
+                                  !is_superseded(outcome, attempts));
 }
 
 Attempt successor_of(const Attempts& attempts) {

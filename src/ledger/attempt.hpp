@@ -106,7 +106,8 @@ bool is_superseded(const Attempt& attempt, const Attempts& attempts);
 const Attempt* leading_attempt(const Attempts& attempts);
 
 /// Whether `later` holds the key, and came so long after that outcome that it may be a new use of the key.
-bool reuses_key(const Attempt& later, const Attempt& outcome, Duration between, Duration retention);
+bool reuses_key(const Attempt& later, const Attempt& outcome, const Attempts& attempts, Duration between,
+                Duration retention);
 
 /// The open attempt that `outcome` is a copy of or was supplied for, or null.
 const Attempt* open_original(const Attempt& outcome, const Attempts& attempts);

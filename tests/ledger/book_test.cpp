@@ -111,6 +111,28 @@ TEST_F(BookTest, AFailureStaysSupersededForAsLongAsTheRetryIsKept) {
   EXPECT_EQ(leading_attempt(book->attempts({}))->owner_run, 2);
 }
 
+TEST_F(BookTest, AnOutcomeThatWasDatedLateYieldsToItsKeysNextUse) {
+  for (const State state : {State::lost, State::answered}) {
+    const Key key = key_number(static_cast<std::uint64_t>(state));
+    book->apply({.key = key, .owner_run = 2, .state = State::answered}, "first", Via::owner);
+    pass(55min);
+    book->apply({.key = key, .owner_run = 1}, "", Via::log);
+    EXPECT_EQ(leading_attempt(book->attempts(key))->owner_run, 2);
+    book->apply({.key = key, .owner_run = 1, .state = state}, "second", Via::owner);
+    EXPECT_EQ(leading_attempt(book->attempts(key))->owner_run, 1);
+  }
+}
+
+TEST_F(BookTest, ALateFailureDoesNotPassForItsKeysNextUse) {
+  Attempt first{.owner_run = 1, .origin = {3}, .state = State::answered};
+  first.set_failed(true);
+  book->apply(supersede(first), "", Via::owner);
+  book->apply({.owner_run = 2, .origin = {3}, .state = State::answered}, "receipt", Via::owner);
+  pass(55min);
+  book->apply(first, "502", Via::owner);
+  EXPECT_EQ(leading_attempt(book->attempts({}))->owner_run, 2);
+}
+
 TEST_F(BookTest, KeepsKeysForTheRostersRetentionIfThatIsLonger) {
   book->note_rosters_retention(7200);
   apply(0, State::done);

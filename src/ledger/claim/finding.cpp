@@ -23,7 +23,7 @@ Attempts Testimony::rivals(Duration retention) const {
   Attempts current;
   for (const Attempt& old : attempts_) {
     const auto follows = [&](const Attempt& later) {
-      return reuses_key(later, old, (old.time_s - later.time_s) * 1s, retention);
+      return reuses_key(later, old, attempts_, (old.time_s - later.time_s) * 1s, retention);
     };
     if (std::ranges::none_of(attempts_, follows)) current.push_back(old);
   }

@@ -67,8 +67,12 @@ void ClaimSweeper::survey(const std::shared_ptr<Sweep>& sweep) {
       ++sweep->steps;
       for (const auto& [key, finding] : findings) {
         sweep->is_whole &= finding.majority_heard;
+        // Beside an outcome a claim expires by itself, and as a lost one it could pass for the key's next
+        // use.
+        const Attempt* leading = leading_attempt(finding.rivals);
+        if (!finding.majority_heard || leading == nullptr || !leading->is_open()) continue;
         for (const Attempt& attempt : finding.rivals) {
-          if (finding.majority_heard && attempt.state == State::claimed) review(sweep, attempt);
+          if (attempt.state == State::claimed) review(sweep, attempt);
         }
       }
       finish_step(sweep);

@@ -125,16 +125,17 @@ void Book::renew_supersessions() {
   }
 }
 
-bool Book::reuses_key(const Attempt& later, const Attempt& outcome) const {
-  return ledger::reuses_key(later, outcome, (later.time_s - outcome.time_s) * 1s, retention_);
+bool Book::reuses_key(const Attempt& later, const Attempt& outcome, const Attempts& attempts) const {
+  return ledger::reuses_key(later, outcome, attempts, (later.time_s - outcome.time_s) * 1s, retention_);
 }
 
 // An attempt that was sent had won, so a quorum had forgotten the key. A bare claim proves nothing.
 void Book::drop_earlier_uses() {
-  for (const Attempt& later : Attempts(loaded_)) {
+  const Attempts known = loaded_;
+  for (const Attempt& later : known) {
     if (later.state == State::claimed) continue;
     const auto dropped =
-        std::ranges::remove_if(loaded_, [&](const Attempt& old) { return reuses_key(later, old); });
+        std::ranges::remove_if(loaded_, [&](const Attempt& old) { return reuses_key(later, old, known); });
     loaded_.erase(dropped.begin(), dropped.end());
   }
 }

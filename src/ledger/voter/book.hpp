@@ -143,7 +143,7 @@ class Book {
   /// Whether it has expired by the wall clock, and so perhaps at the other voters.
   [[nodiscard]] bool is_overdue(const Attempt& stored) const { return has_expired(now_s_ - stored.time_s); }
   [[nodiscard]] std::int32_t age_by_wall_clock(const Attempt& stored) const { return now_s_ - stored.time_s; }
-  [[nodiscard]] bool reuses_key(const Attempt& later, const Attempt& outcome) const;
+  [[nodiscard]] bool reuses_key(const Attempt& later, const Attempt& outcome, const Attempts& attempts) const;
 
   [[nodiscard]] const OpenKeys& open_keys() const { return open_; }
   [[nodiscard]] bool has_outlasted_retention(const Open& open) const {

@@ -342,7 +342,8 @@ void Voter::hide_earlier_uses(Vote& vote) {
     return;
   }
   for (const Attempt& old : known) {
-    if (std::ranges::none_of(known, [&](const Attempt& later) { return run_->book.reuses_key(later, old); }))
+    if (std::ranges::none_of(known,
+                             [&](const Attempt& later) { return run_->book.reuses_key(later, old, known); }))
       rivals_.push_back(old);
   }
 }
