@@ -7,6 +7,7 @@
 
 #include "proxy/hiding/frame_masker.hpp"
 #include "tests/proxy_support/coder.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -227,6 +228,21 @@ TEST_F(Bodies, WhatIsCalledProtobufAndIsNoneIsNotEdited) {
     EXPECT_EQ(of_type("application/x-protobuf", delimited(address)), "withheld") << address;
   EXPECT_EQ(of_type("application/x-protobuf", delimited("10.0.0.5")), delimited("10.0.0.5"));
   EXPECT_EQ(of_type("application/x-protobuf", "No reply from 10.0.0.40"), "No reply from 000.0.0.0");
+}
+
+TEST_F(Bodies, ARowOfMessagesMayNameALookAlike) {
+  const std::string row = "k8s\0"s + string_field(1, "at 210.0.0.40");
+  const std::string got = of_type("application/x-protobuf", row);
+  EXPECT_TRUE(got == row || got == "withheld");
+  test::OpenBug bug("the first digit may be a length, in a body that is not parsed");
+  bug.expect_at_most("bodies withheld", got == row ? 0 : 1, 0, 1);
+}
+
+TEST_F(Bodies, ALongListKeepsItsLinks) {
+  const std::string got = of_type("application/json", R"(["http://10.0.0.40/2"])" + std::string(20'000, ' '));
+  EXPECT_EQ(got.find("10.0.0.40"), std::string::npos);
+  test::OpenBug bug("any response to a GET may be resumed, so it keeps its length");
+  bug.expect_at_most("links zeroed", got.starts_with(R"(["https://a/2"])") ? 0 : 1, 0, 1);
 }
 
 TEST_F(Bodies, EveryStringOfMessagePackEndsWhereItsLengthSays) {

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "base/random.hpp"
 #include "rules/list_file.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::rules {
 namespace {
@@ -82,6 +83,13 @@ TEST(ListReadings, JsonHasOneFieldOfAddressesOrOneForEachFamily) {
   EXPECT_EQ(
       outcome(R"([{"ip": "11.0.0.0", "prefix_length": 24.0}, {"ip": "12.0.0.7", "prefix_length": null}])"),
       "11.0.0.0/24 12.0.0.7/32");
+}
+
+TEST(ListReadings, AnErrorPageOfAnyShapeIsNoList) {
+  const std::string said = outcome(R"({"detail": [{"message": "too many calls", "ip": "11.0.0.7"}]})");
+  EXPECT_TRUE(said.starts_with("refused") || said == "11.0.0.7/32") << said;
+  test::OpenBug bug("its bytes are those of a list with one entry");
+  bug.expect_at_most("pages taken", said.starts_with("refused") ? 0 : 1, 0, 1);
 }
 
 IpAddress with_host_bits(const Prefix& prefix) {
