@@ -45,6 +45,7 @@ def test_a_long_unary_call_that_is_broken_off_behind_its_message_runs_once():
     retry = retried(lambda: keyed("PaySlowly", b"pay" * 100_000))
     # The retry runs only if the first attempt was cancelled before it left. It then ends later than the first would.
     assert retry == "UNKNOWN key_outcome_lost" or (retry, ran()) == (b"paid", ["paid order-7"])
+    assert ran() in ([], ["paid order-7"])
 
 
 def test_an_upload_that_is_broken_off_behind_a_payment_keeps_its_key():
