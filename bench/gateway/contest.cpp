@@ -46,10 +46,13 @@ Shape::Shape(const Options& options, int cores, double connections_per_core, dou
 }
 
 Trial::Trial(const Shape& shape, const Contender& contender)
+    : Trial(shape, contender, std::make_shared<CoresAside>(shape.cores)) {}
+
+Trial::Trial(const Shape& shape, const Contender& contender, std::shared_ptr<const CoresAside> aside)
     : shape_(shape),
       name_(fmt::format("{} on {} cores", contender.name, shape.cores)),
-      aside_(shape.cores),
-      testbed_({shape.demand.sites, shape.cores, shape.demand.connections, aside_.cores()}) {
+      aside_(std::move(aside)),
+      testbed_({shape.demand.sites, shape.cores, shape.demand.connections, aside_->cores()}) {
   contender.start(testbed_);
   memory_before_ = testbed_.server_memory();
   clients_.emplace(testbed_.clients(), shape.demand, testbed_.authority());
@@ -83,7 +86,7 @@ Step Trial::find_limit() {
   fmt::print(stderr, "{}: {} {:.0f} requests/s over {} connections, at {:.0f} µs each\n", name_,
              step.is_carried ? "carried" : "even the first step was too much, and it answered",
              step.tally.rate(), step.tally.connections, origin_cpu_us(step));
-  clients_->set_rate(rate_ = 1);
+  rest();
   std::this_thread::sleep_for(2 * shape_.spell);
   return step;
 }

@@ -1,0 +1,5 @@
+# Where the time goes
+
+**The question.** A keyed request costs about 200 µs at origins in the benchmark, and cost 354 µs in the last full-size run, two releases ago. One machine is full at 40,000 requests a second.
+So only separate machines can say what a request costs now at 300,000 a second, where that goes, and which requests are late.
+The smallest cluster that has given a valid run has 94 machines of 8 cores: one for each site and gateway, three for applications and one for controllers.
