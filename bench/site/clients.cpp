@@ -17,8 +17,8 @@ size_t payload_bytes(std::uint32_t serial) {
 
 }  // namespace
 
-Clients::Clients(const std::vector<UniqueFd>& queues, size_t threads, std::uint64_t window)
-    : queues_(queues), thread_count_(threads), window_(window), last_serial_(kActiveFlows) {
+Clients::Clients(const std::vector<UniqueFd>& queues, size_t threads, std::uint64_t window, double rate)
+    : queues_(queues), thread_count_(threads), window_(window), rate_(rate), last_serial_(kActiveFlows) {
   for (size_t thread = 0; thread < threads; ++thread)
     threads_.emplace_back([this, thread](const std::stop_token& stop) { run(stop, thread); });
 }
@@ -37,12 +37,14 @@ void Clients::run(const std::stop_token& stop, size_t thread) {
     for (size_t queue = thread; queue < queues_.size(); queue += thread_count_)
       replies += read_replies(queues_[queue].get());
     answered += replies;
-    if (!sending_ || sent >= answered + window_ * thread_count_) {
+    const bool is_early = rate_ > 0 && static_cast<double>(sent) > rate_ * to_seconds(Clock::now() - start_);
+    if (!sending_ || is_early || sent >= answered + window_ * thread_count_) {
       std::this_thread::sleep_for(300us);
       continue;
     }
-    sent += kBurst;
-    for (const std::uint32_t end = serial + kBurst; serial < end; ++serial) {
+    const size_t burst = rate_ > 0 ? 1 : kBurst;
+    sent += burst;
+    for (const std::uint32_t end = serial + burst; serial < end; ++serial) {
       const auto number =
           static_cast<std::uint32_t>(random.below(kActiveFlows / thread_count_) * thread_count_ + thread);
       const packet::Flow flow = flow_number(number);

@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/time.hpp"
 #include "base/unique_fd.hpp"
 #include "packet/packet.hpp"
 
@@ -24,7 +25,8 @@ inline packet::Flow flow_number(std::uint32_t number) {
 class Clients {
  public:
   /// `queues` are the far ends of a TAP device. Each thread keeps up to `window` packets on their way.
-  Clients(const std::vector<UniqueFd>& queues, size_t threads, std::uint64_t window);
+  /// With a `rate`, in packets a second, they leave evenly.
+  Clients(const std::vector<UniqueFd>& queues, size_t threads, std::uint64_t window, double rate);
 
   void stop_sending() { sending_ = false; }
 
@@ -39,6 +41,8 @@ class Clients {
   const std::vector<UniqueFd>& queues_;
   size_t thread_count_;
   std::uint64_t window_;
+  double rate_;
+  Instant start_ = Clock::now();
   std::atomic<bool> sending_ = true;
   std::vector<std::uint32_t> last_serial_;  // by flow
   std::vector<std::jthread> threads_;

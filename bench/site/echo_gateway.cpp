@@ -6,26 +6,26 @@
 namespace seawall::bench {
 namespace {
 
-constexpr Duration kTurn = 1ms;
-/// With six gateways, the mission's 13,000 connections a second.
-constexpr Duration kChurnPeriod = 6ms;
-constexpr int kChurnedFlows = 13;
+constexpr Duration kChurnPeriod = 9ms;
+/// Among all gateways: the mission's 13,000 connections a second.
+constexpr std::uint32_t kChurnedFlows = 120;
 
 }  // namespace
 
-EchoGateway::EchoGateway(const identity::Profile& profile, std::uint32_t index, size_t shards)
-    : next_to_close_(kActiveFlows + index),
+EchoGateway::EchoGateway(const identity::Profile& profile, std::uint32_t index, const Gateways& all)
+    : all_(all),
+      next_to_close_(kActiveFlows + index),
       local_{profile.mesh.gateways()[index]->address, profile.mesh.ports.mesh},
       socket_(local_),
       transport_(profile, local_, shell(0)) {
-  for (std::uint32_t number = index; number < kFlows; number += kGateways)
+  for (std::uint32_t number = index; number < kFlows; number += all.count)
     publisher_.open(flow_number(number), 0);
   publisher_.flush();
   transport_.main_lane().on_receive(mesh::Topic::directory, [this](const mesh::Peer& from, ByteView payload) {
     publisher_.handle(from, mesh::decode<flows::v1::DirectoryMessage>(payload).value(), Clock::now());
   });
-  transport_.set_packet_lanes(shards);
-  for (size_t i = 0; i < shards; ++i) {
+  transport_.set_packet_lanes(all.shards);
+  for (size_t i = 0; i < all.shards; ++i) {
     const mesh::LaneId lane = mesh::packet_lane(i);
     mesh::Lane& shard = shards_.emplace_back(transport_.open_lane(lane), shell(lane.value));
     shard.on_receive(mesh::Topic::tunnel, std::bind_front(&EchoGateway::echo, this, std::ref(shard)));
@@ -34,8 +34,11 @@ EchoGateway::EchoGateway(const identity::Profile& profile, std::uint32_t index, 
 }
 
 mesh::Lane::Shell EchoGateway::shell(size_t lane) {
-  return {.transmit = [this](const Endpoint& to,
-                             ByteView packet) { socket_.queue(to, packet, packet[mesh::wire::kLaneOffset]); },
+  return {.transmit =
+              [this, lane](const Endpoint& to, ByteView packet) {
+                if (lane != 0) return socket_.queue(to, packet, packet[mesh::wire::kLaneOffset]);
+                delayed_.push_back({Clock::now() + all_.round_trip, to, Bytes(packet.begin(), packet.end())});
+              },
           .request_poll = [this, lane] { wants_poll_[lane] = true; }};
 }
 
@@ -53,7 +56,7 @@ void EchoGateway::echo(mesh::Lane& shard, const mesh::Peer& from, ByteView paylo
 }
 
 void EchoGateway::churn() {
-  for (int i = 0; i < kChurnedFlows; ++i, next_to_close_ += kGateways) {
+  for (std::uint32_t i = 0; i < kChurnedFlows / all_.count; ++i, next_to_close_ += all_.count) {
     publisher_.close(flow_number(next_to_close_), 0);
     publisher_.open(flow_number(next_to_close_ + kFlows), 0);
   }
@@ -70,15 +73,19 @@ void EchoGateway::run(const std::stop_token& stop) {
           .receive(from, packet, now);
     });
     if (now >= next_churn) {
-      next_churn = now + kChurnPeriod;
+      next_churn = std::max(next_churn + kChurnPeriod, now);
       churn();
     }
     transport_.poll(now);
     for (mesh::Lane& shard : shards_) {
       if (std::exchange(wants_poll_[shard.lane().value], false)) shard.poll(now);
     }
+    for (; !delayed_.empty() && delayed_.front().due <= Clock::now(); delayed_.pop_front()) {
+      const Delayed& first = delayed_.front();
+      socket_.queue(first.to, first.packet, first.packet[mesh::wire::kLaneOffset]);
+    }
     socket_.flush();
-    if (!is_behind) std::this_thread::sleep_until(now + kTurn);
+    if (!is_behind) std::this_thread::sleep_until(now + all_.turn);
   }
 }
 

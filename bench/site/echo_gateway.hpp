@@ -11,18 +11,31 @@
 
 namespace seawall::bench {
 
-constexpr std::uint32_t kGateways = 6;
+struct Gateways {
+  std::uint32_t count = 0;
+  size_t shards = 0;
+  Duration round_trip{};  ///< Only the main lanes' packets are delayed, which is how a site measures it.
+  Duration turn{};
+};
 
 class EchoGateway {
  public:
-  EchoGateway(const identity::Profile& profile, std::uint32_t index, size_t shards);
+  EchoGateway(const identity::Profile& profile, std::uint32_t index, const Gateways& all);
 
  private:
+  struct Delayed {
+    Instant due;
+    Endpoint to;
+    Bytes packet;
+  };
+
   void run(const std::stop_token& stop);
   void echo(mesh::Lane& shard, const mesh::Peer& from, ByteView payload);
   void churn();
   mesh::Lane::Shell shell(size_t lane);
 
+  Gateways all_;
+  std::deque<Delayed> delayed_;
   std::uint32_t next_to_close_;
   Endpoint local_;
   mesh::UdpSocket socket_;

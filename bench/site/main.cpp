@@ -6,7 +6,10 @@
 // gateways run on the same cores, at most eight, so the rate is a floor. The clients' threads pay for the
 // filter.
 //
-//   bench-site [QUEUES [SHARDS]]
+// With a rate it shows what a packet costs a site of a large mesh: 30 gateways, 100 ms away. The mission's
+// mean site takes in 13,500 packets a second.
+//
+//   bench-site [QUEUES [SHARDS [PACKETS_PER_S]]]
 #include <sched.h>
 
 #include <boost/asio/io_context.hpp>
@@ -51,10 +54,11 @@ void run_for(Loop& loop, Duration span) {
   Timer end(loop, [&](Instant) { loop.stop(); });
   end.set(Clock::now() + span);
   loop.restart();
-  run_in_turns(loop);
+  run_in_turns(loop, kLongTurn);
 }
 
-void run(size_t queue_count, size_t shards) {
+void run(size_t queue_count, size_t shards, double rate) {
+  const Gateways all = rate > 0 ? Gateways{30, shards, 100ms, 6ms} : Gateways{6, shards, 0ms, 1ms};
   const NetworkNamespace network = NetworkNamespace::create();
   std::vector<UniqueFd> queues(queue_count);
   for (UniqueFd& queue : queues) queue = network.add_device("uplink", Framing::ethernet, Queues::many);
@@ -63,11 +67,12 @@ void run(size_t queue_count, size_t shards) {
   network.configure({"neigh add 198.18.0.1 lladdr 02:00:00:00:00:02 dev uplink"});
   check_errno(::setns(network.fd(), CLONE_NEWNET), "enter the namespace");
 
-  const test::LoopbackMesh mesh({.sites = 1, .origins = 3, .gateways_per_origin = kGateways / 3});
+  const test::LoopbackMesh mesh(
+      {.sites = 1, .origins = 3, .gateways_per_origin = static_cast<int>(all.count / 3)});
   std::deque<EchoGateway> gateways;
-  for (std::uint32_t index = 0; index < kGateways; ++index)
+  for (std::uint32_t index = 0; index < all.count; ++index)
     gateways.emplace_back(identity::Profile::load(mesh.directories(fmt::format("gateway-{}", index)).config),
-                          index, shards);
+                          index, all);
   node::Node node(config::Role::site, mesh.directories("site-0"));
   const config::Machine& site = *node.config().machines().front();
   filter::Dataplane dataplane(node.loop(), node.config(), site, flows::kMaxPacketBytes,
@@ -85,9 +90,9 @@ void run(size_t queue_count, size_t shards) {
   run_for(node.loop(), 1s);
   const double idle_seconds = cpu_seconds()["seawall-forward"] - before_idling;
 
-  Clients clients(queues, (queue_count + 1) / 2, kWindow);
+  Clients clients(queues, rate > 0 ? 1 : (queue_count + 1) / 2, kWindow, rate);
   run_for(node.loop(), 2s);
-  constexpr Duration kTick = 5ms;
+  constexpr Duration kTick = 10ms;
   Duration longest_wait{};
   Instant last_tick = Clock::now();
   const Ticker control(node.loop(), kTick, [&](Instant now) {
@@ -106,7 +111,7 @@ void run(size_t queue_count, size_t shards) {
   run_for(node.loop(), 1s);
 
   Figures figures;
-  figures.at_least("site_clean_packets_per_s", packets_per_s, 1e6);
+  if (rate == 0) figures.at_least("site_clean_packets_per_s", packets_per_s, 1e6);
   figures.at_most("site_packets_lost", static_cast<double>(clients.sent - clients.answered), 0);
   figures.at_most("site_packets_wrong_or_out_of_order", static_cast<double>(clients.wrong), 0);
   figures.at_most("site_main_thread_longest_wait_ms", to_milliseconds(longest_wait), 100);
@@ -120,5 +125,6 @@ void run(size_t queue_count, size_t shards) {
 int main(int count, char** arguments) {
   const size_t cores = seawall::bench::keep_to_cores();
   seawall::bench::run(count > 1 ? std::stoul(arguments[1]) : cores,
-                      count > 2 ? std::stoul(arguments[2]) : seawall::bench::kShards);
+                      count > 2 ? std::stoul(arguments[2]) : seawall::bench::kShards,
+                      count > 3 ? std::stod(arguments[3]) : 0);
 }
