@@ -12,13 +12,15 @@
 namespace seawall {
 
 constexpr Duration kLongestStretch = 10ms;
+constexpr int kUsualStretch = 4;
 
 /// The period to use for work that waits for `round_trip` anyway, and so hardly notices a longer one. It
-/// grows in proportion from 25 ms to 100, but not past `limit`
+/// grows evenly from 25 ms to 100, where it is `times` as long, but not past `limit`
 /// (journal/decisions/mesh/batching-by-round-trip.md).
-constexpr Duration stretched(Duration period, Duration round_trip, Duration limit = kLongestStretch) {
-  const Duration longest = std::clamp<Duration>(limit, period, 4 * period);
-  return std::clamp<Duration>(period * (round_trip / 1ms) / 25, period, longest);
+constexpr Duration stretched(Duration period, Duration round_trip, Duration limit = kLongestStretch,
+                             int times = kUsualStretch) {
+  const Duration longest = std::clamp<Duration>(limit, period, times * period);
+  return std::clamp<Duration>(period + (times - 1) * period * (round_trip / 1ms - 25) / 75, period, longest);
 }
 
 class Cadence {

@@ -147,7 +147,7 @@ ReadWatch::~ReadWatch() {
   state_->descriptor.release();
 }
 
-void run_in_turns(Loop& loop, Duration period, Duration full_turn) {
+void run_in_turns(Loop& loop, Duration period, Duration full_turn, int times) {
   const Duration enough_work = 2 * full_turn;  // to gather more would gain little
   Turns& turns = Turns::of(loop);
   const absl::Cleanup leave = [&] { turns.is_running = false; };
@@ -164,7 +164,8 @@ void run_in_turns(Loop& loop, Duration period, Duration full_turn) {
     const Duration gathered_in =
         std::min<Duration>(turns.first_call - std::exchange(last_turn, turns.first_call), 1s);
     const Duration for_enough = gathered_in / (work / 1us + 1) * (enough_work / 1us);
-    cadence.set_period(std::clamp(for_enough, period, stretched(period, turns.round_trip)));
+    cadence.set_period(
+        std::clamp(for_enough, period, stretched(period, turns.round_trip, kLongestStretch, times)));
     cadence.beat(turns.first_call);
     may_sleep &= work < full_turn;
     while (may_sleep && turns.sleep_until(cadence.next()))

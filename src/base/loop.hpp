@@ -97,11 +97,12 @@ constexpr Duration kShortTurn = 500us;
 constexpr Duration kLongTurn = 2ms;
 
 /// Runs the loop until it is stopped. Each ReadWatch calls back once a turn. Under load, a turn that had
-/// little to do is followed by sleep for the rest of the period, which the loop's round trip stretches. No
-/// arrival or timer ends that sleep, so a callback should take all that is waiting, or about a millisecond's
-/// work. A turn that lasts for `full_turn` may have left work undone, so no sleep follows it. That limit also
-/// keeps a handler that posts itself again from starving the watches.
-void run_in_turns(Loop& loop, Duration period = kShortTurn, Duration full_turn = kShortTurn);
+/// little to do is followed by sleep for the rest of the period, which the loop's round trip stretches up to
+/// `times`. No arrival or timer ends that sleep, so a callback should take all that is waiting, or about a
+/// millisecond's work. A turn that lasts for `full_turn` may have left work undone, so no sleep follows it.
+/// That limit also keeps a handler that posts itself again from starving the watches.
+void run_in_turns(Loop& loop, Duration period = kShortTurn, Duration full_turn = kShortTurn,
+                  int times = kUsualStretch);
 /// Has a turn begin by then, for work that a sleep would slow down. Call it on the loop.
 void hurry(Loop& loop, Instant deadline);
 /// How long the loop's work waits for the network anyway. Call it on the loop.

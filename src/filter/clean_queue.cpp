@@ -13,15 +13,15 @@ constexpr size_t kMostReadInATurn = 64 * kPacketsPerTurn;
 CleanQueue::CleanQueue(int ring, const Tables& tables, const Uplinks& uplinks)
     : tables_(tables), uplinks_(uplinks), ring_(ring, std::bind_front(&CleanQueue::deliver, this)) {}
 
-void CleanQueue::read(const Dataplane::PacketHandler& handler) {
+bool CleanQueue::read(const Dataplane::PacketHandler& handler) {
   handler_ = &handler;
   packets_read_ = packets_delivered_ = 0;
   totals_ = {};
   shortest_wait_ = Duration::max();
   // Drops cost next to nothing. If they counted, a thread that had fallen behind might never reach a fresh
   // packet.
-  for (size_t asked = 0;
-       packets_read_ == asked && packets_delivered_ < kPacketsPerTurn && asked < kMostReadInATurn;) {
+  size_t asked = 0;
+  while (packets_read_ == asked && packets_delivered_ < kPacketsPerTurn && asked < kMostReadInATurn) {
     asked += kPacketsPerTurn - packets_delivered_;
     ring_.read(kPacketsPerTurn - packets_delivered_);
   }
@@ -29,6 +29,7 @@ void CleanQueue::read(const Dataplane::PacketHandler& handler) {
   strain_.note(shortest_wait_, packets_read_);
   strain_.note_totals(totals_);
   is_short_of_cpu_ = strain_.is_short_of_cpu();
+  return packets_read_ == asked;
 }
 
 Strain CleanQueue::strain() const {

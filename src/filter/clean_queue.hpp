@@ -21,8 +21,8 @@ class CleanQueue {
  public:
   CleanQueue(int ring, const Tables& tables, const Uplinks& uplinks);
 
-  /// Hands over about a millisecond's work.
-  void read(const Dataplane::PacketHandler& handler);
+  /// Hands over about a millisecond's work. True if more may be left.
+  bool read(const Dataplane::PacketHandler& handler);
 
   // Any thread may call these.
 

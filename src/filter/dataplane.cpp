@@ -188,9 +188,10 @@ size_t Dataplane::queue_count() const {
 }
 
 std::unique_ptr<ReadWatch> Dataplane::on_packet(size_t queue, Loop& loop, PacketHandler handler) {
-  return std::make_unique<ReadWatch>(
-      loop, parts_->filter.clean_ring(queue),
-      [&source = parts_->queues[queue], handler = std::move(handler)] { source.read(handler); });
+  return std::make_unique<ReadWatch>(loop, parts_->filter.clean_ring(queue),
+                                     [&loop, &source = parts_->queues[queue], handler = std::move(handler)] {
+                                       if (source.read(handler)) hurry(loop, Clock::now());
+                                     });
 }
 
 CpuShortage Dataplane::cpu_shortage() const {

@@ -166,8 +166,9 @@ std::optional<Instant> StreamReceiver::ack_due(const Peer& peer, bool expects_re
   if (!echo_ns_) return std::nullopt;
   const bool urgent = saw_disorder_ || copies_for(peer.loss) > 1 || next_ - acked_ >= kSegmentsForAnAck;
   // A sender also allows for a quarter of the round trip.
-  if (expects_reply && !held_until_)
-    held_until_ = now + kAckPeriod + std::min<Duration>(peer.round_trip / 8, kLongestExtraHold);
+  const Duration hold = kAckPeriod + std::min<Duration>(peer.round_trip / 8, kLongestExtraHold);
+  acks_.set_period(hold);
+  if (expects_reply && !held_until_) held_until_ = now + hold;
   return urgent ? Instant() : held_until_.value_or(acks_.next());
 }
 

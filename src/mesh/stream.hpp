@@ -91,8 +91,8 @@ class StreamReceiver {
   bool on_segment(const wire::Segment& header, ByteView bytes, const std::function<void(ByteView)>& deliver);
 
   /// When an ack is due, if a segment has arrived since the last one. A steady stream on a clean path gets
-  /// few, since each costs both ends a packet.
-  /// If `expects_reply`, it waits for a segment to leave with, and longer on a longer path.
+  /// few, and fewer on a longer one, since each costs both ends a packet. If `expects_reply`, even the first
+  /// waits for a segment to leave with.
   [[nodiscard]] std::optional<Instant> ack_due(const Peer& peer, bool expects_reply, Instant now);
   /// Whether one is owed that has no bitmap, and so can ride in a segment.
   [[nodiscard]] bool owes_short_ack() const { return echo_ns_ && early_.empty(); }

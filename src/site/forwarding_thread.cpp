@@ -8,6 +8,8 @@ namespace {
 /// A packet of the mesh can hold twenty frames. While a slow thread sent a whole turn of such packets,
 /// clients' acknowledgements would grow stale, and the gateways would send everything again.
 constexpr std::uint64_t kFramesPerTurn = 1024;
+/// Waking costs more than a packet does, so far from the gateways a turn comes every 6 ms.
+constexpr int kStretch = 12;
 
 }  // namespace
 
@@ -36,7 +38,7 @@ ForwardingThread::ForwardingThread(node::Node& node, size_t index, filter::Datap
   thread_ = std::jthread([this, &main = node.loop()] {
     ::pthread_setname_np(::pthread_self(), "seawall-forward");
     try {
-      run_in_turns(*loop_);
+      run_in_turns(*loop_, kShortTurn, kShortTurn, kStretch);
     } catch (...) {
       post(main, [failure = std::current_exception()] { std::rethrow_exception(failure); });
     }

@@ -45,6 +45,14 @@ TEST(Cadence, AFarRoundTripStretchesThePeriodUpToFourTimesAndTenMilliseconds) {
   EXPECT_EQ(cadence.next(), now + 8ms);
 }
 
+TEST(Cadence, AGreaterStretchLeavesANearMeshAsQuick) {
+  EXPECT_EQ(stretched(500us, 0ms, kLongestStretch, 12), 500us);
+  EXPECT_EQ(stretched(500us, 25ms, kLongestStretch, 12), 500us);
+  EXPECT_EQ(stretched(500us, 40ms, kLongestStretch, 12), 1600us);
+  EXPECT_EQ(stretched(500us, 100ms, kLongestStretch, 12), 6ms);
+  EXPECT_EQ(stretched(500us, 10s, kLongestStretch, 12), 6ms);
+}
+
 TEST(Batcher, AnswersManyRequestsWithOneCallAndForgetsNone) {
   Loop loop;
   int calls = 0;

@@ -80,6 +80,26 @@ TEST_F(LaneTest, BatchesAndTheirRepliesCarryEachOthersAcks) {
   EXPECT_LE(packets, 206);
 }
 
+TEST_F(LaneTest, ASteadyStreamOverALongPathGetsFewAcksAndRepeatsNothing) {
+  network.delay = 50ms;
+  network.run_for(2s);
+  size_t segments = 0;
+  size_t acks = 0;
+  network.tap = [&](const auto& packet) {
+    segments += packet.bytes[wire::kLaneOffset] == kShard.lane.value ? 1 : 0;
+    acks += packet.bytes[wire::kLaneOffset] == kThread.lane.value ? 1 : 0;
+  };
+  for (int i = 0; i < 1000; ++i) {
+    thread->send_message(kShard, Topic::tunnel, as_bytes("change"));
+    network.run_for(9ms);
+  }
+  network.run_for(200ms);
+  EXPECT_THAT(inboxes[kShard], testing::SizeIs(1000));
+  EXPECT_EQ(thread->backlog_bytes(kShard, Topic::tunnel), 0);
+  EXPECT_EQ(segments, 1000);
+  EXPECT_LE(acks, 450);
+}
+
 TEST_F(LaneTest, IdleLanesNeitherSendNorWakeAndStillSeeAPeerFallSilent) {
   network.run_for(100ms);
   network.lane_polls = 0;
