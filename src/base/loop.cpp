@@ -184,6 +184,10 @@ void set_round_trip(Loop& loop, Duration round_trip) {
   Turns::of(loop).round_trip = round_trip;
 }
 
+Duration round_trip(Loop& loop) {
+  return Turns::of(loop).round_trip;
+}
+
 void post(Loop& loop, std::function<void()> work) {
   asio::post(loop, std::move(work));
   if (!loop.get_executor().running_in_this_thread()) Turns::of(loop).note_post();

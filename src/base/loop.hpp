@@ -107,6 +107,7 @@ void run_in_turns(Loop& loop, Duration period = kShortTurn, Duration full_turn =
 void hurry(Loop& loop, Instant deadline);
 /// How long the loop's work waits for the network anyway. Call it on the loop.
 void set_round_trip(Loop& loop, Duration round_trip);
+Duration round_trip(Loop& loop);
 
 /// Runs `work` on the loop, after what is already queued, and without waiting for a turn. Any thread may call
 /// it.
