@@ -60,6 +60,9 @@ class Counts {
   static constexpr Gauge held_back_for(size_t service) { return in_flight_for(service) + 3; }
   /// Partners' requests that are held back or in flight.
   static constexpr Gauge partners_for(size_t service) { return in_flight_for(service) + 4; }
+  /// Those in flight, and those held back, that are not brief.
+  static constexpr Gauge lasting_for(size_t service) { return in_flight_for(service) + 5; }
+  static constexpr Gauge lasting_held_back_for(size_t service) { return in_flight_for(service) + 6; }
   /// The part of a gauge that one source or route holds. It includes any others with the same hash, which
   /// outsiders cannot work out.
   [[nodiscard]] Gauge part_of(Gauge whole, std::uint64_t holder) const;
@@ -113,6 +116,7 @@ class Counts {
   struct Service {
     Part rate;
     Part in_flight;
+    Part lasting;  ///< Of those places.
     Bucket asked;  ///< At `max_rps`.
     Bucket surplus;
     std::atomic<Instant> flooded_until;
@@ -151,7 +155,10 @@ class Counts {
     }
     return false;
   }
-  /// These two are for a shard that has died. Its unread permits come free, so first take as many others.
+  /// These three are for a shard that has died. Its permits and places come free, so first take as many.
+  [[nodiscard]] int left_in_flight_by(ShardIndex shard, size_t service) const {
+    return parts_[shard][in_flight_for(service)];
+  }
   [[nodiscard]] int left_unread_by(ShardIndex shard) const { return parts_[shard][kUnread]; }
   void remove(ShardIndex shard);
 
@@ -193,7 +200,7 @@ class Counts {
 
  private:
   static constexpr Gauge kFirstOfServices = kWaiting + 1 + kWeights;
-  static constexpr size_t kOfEachService = 5;
+  static constexpr size_t kOfEachService = 7;
   static constexpr Gauge kFirstOfHolders = kFirstOfServices + kOfEachService * kServices;
   static constexpr int kHolderBits = 12;
   /// One for each gauge below kUnread, one for all in_flight_for(), and one for all unread_for().

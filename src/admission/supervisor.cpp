@@ -128,8 +128,10 @@ void Supervisor::take_services(const config::MeshConfig& config) {
       if (key != 0 && std::ranges::count(config.services, key, key_of) == 0) limit.former_key = key;
     };
     set(&Service::in_flight, "in flight", settings->second.max_in_flight);
+    set(&Service::lasting, "lasting",
+        service.is_passthrough ? 0 : std::lround(std::ceil(kLastingShare * settings->second.max_in_flight)));
     set(&Service::rate, "rate", settings->second.max_rps);
-    service.in_flight.outlasts_silence = mesh::kSessionTimeout;
+    service.in_flight.outlasts_silence = service.lasting.outlasts_silence = mesh::kSessionTimeout;
   }
 }
 
@@ -313,12 +315,16 @@ void Supervisor::divide_limits(Duration elapsed, Instant now) {
     divide(
         service.in_flight, shared.in_flight, [&] { return counts_[Counts::in_flight_for(service.number)]; },
         waiting, now);
+    service.lasting.for_partners = service.in_flight.for_partners;
+    divide(
+        service.lasting, shared.lasting, [&] { return counts_[Counts::lasting_for(service.number)]; },
+        counts_[Counts::lasting_held_back_for(service.number)], now);
   }
 }
 
 void Supervisor::add_claims(Report& report) const {
   for (const Service& service : services_) {
-    for (const OwnLimit* limit : {&service.rate, &service.in_flight}) {
+    for (const OwnLimit* limit : {&service.rate, &service.in_flight, &service.lasting}) {
       if (limit->whole == 0) continue;
       for (const std::uint32_t key : {limit->key, limit->former_key})
         (*report.mutable_claims())[key] = limit->division.claim();

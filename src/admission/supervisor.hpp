@@ -123,6 +123,7 @@ class Supervisor {
     size_t number = 0;
     bool is_passthrough = false;
     OwnLimit in_flight;
+    OwnLimit lasting;  ///< Of those places.
     OwnLimit rate;
     Average partners_rate;
     double backlog_s = 0;  ///< The queue that light demand would have built, if none of it were refused.

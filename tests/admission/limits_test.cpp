@@ -47,6 +47,23 @@ TEST(ServiceLimits, NoSecondHasMoreThanMaxRpsWhileAFloodMovesBetweenGateways) {
   EXPECT_EQ(origins.peak_receipts(0), 60U);
 }
 
+TEST(ServiceLimits, LongPollsAtEveryGatewayTakeExactlyTheirShare) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Origins origins({.gateways = 3, .cap = 3000, .shards = 2, .seed = seed, .configure = [](auto& config) {
+                       config.gateway.services["payments"].max_in_flight = 24;
+                     }});
+    origins.service_time = [](const Request&) { return 1min; };
+    origins.time.run_for(3s);
+    std::vector<std::shared_ptr<Tally>> tallies;
+    for (size_t gateway = 0; gateway < 3; ++gateway) {
+      const double rps = 1 + origins.random.below(2 * seed);
+      tallies.push_back(origins.offer(gateway, rps, 20s, {.kind = Request::Kind::lasting}));
+    }
+    origins.time.run_for(25s);
+    EXPECT_EQ(tallies[0]->granted + tallies[1]->granted + tallies[2]->granted, 18) << seed;
+  }
+}
+
 TEST(Division, NeverGivesOutMoreThanTheLimitThoughReportsAreLost) {
   constexpr int kWhole = 20;
   struct Gateway {

@@ -8,11 +8,10 @@ from test_service_limits import arrivals
 from rig.client import tally
 from rig.mesh import Mesh, Service
 from rig.network import drop
-from rig.open_bug import excused_if
 from rig.shell import background, paced, require, together
 
 
-@pytest.mark.parametrize("gateways", [1, pytest.param(3, marks=pytest.mark.open_bug("gateways learn late how many polls their siblings hold"))])
+@pytest.mark.parametrize("gateways", [1, 3])
 def test_long_polls_at_every_gateway_leave_places_for_payments(gateways):
     names = [f"a{n + 1}" for n in range(gateways)]
     mesh = Mesh({"a": names}, extra="[gateway.service.payments]\nmax_in_flight = 24\n").up()
@@ -24,9 +23,7 @@ def test_long_polls_at_every_gateway_leave_places_for_payments(gateways):
         time.sleep(2)
     polls = len(arrivals(mesh, "/poll"))
     require(polls >= 18, "the polls did not arrive")
-    assert tally(payer.ask() for payer in payers) == {"200": gateways}
-    with excused_if(polls < 18 + gateways):
-        assert polls == 18
+    assert (polls, tally(payer.ask() for payer in payers)) == (18, {"200": gateways})
 
 
 @pytest.mark.parametrize("event", ["nothing", "edit", "pause"])

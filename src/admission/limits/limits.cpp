@@ -6,9 +6,6 @@
 namespace seawall::admission {
 namespace {
 
-/// Requests that may last leave the rest of the places in flight to those that will not. So too with the
-/// permits, which a long-poll holds throughout if its application does not say when it has read it.
-constexpr double kLastingShare = 0.75;
 constexpr double kUploadShare = 0.25;
 constexpr double kFewUploads = 4;
 /// So many of a route's requests may stay unread for each permit that others have left, whatever its method.
@@ -61,7 +58,10 @@ Limits::Row Limits::row(Limit limit, const Request& request, Instant now) const 
                                                                       allowance_.terms(service).places)},
                         &Allowance::Service::in_flight);
     case Limit::lasting_in_flight:
-      return of_service({{limit, service}, lasts, lasts && counts_[in_flight] >= places_for(request, now)},
+      if (!lasts) return {.applies = false};
+      return of_service({.line = {limit, service},
+                         .is_reached = counts_[in_flight] >= places_for(request, now) ||
+                                       counts_[Counts::lasting_for(service)] >= usable(own.lasting, now)},
                         &Allowance::Service::in_flight);
     case Limit::sources_in_flight:
       return of_service({.line = {limit, service, source},
@@ -153,6 +153,8 @@ bool Limits::try_enter(const Request& request, Instant now) {
   count_in_flight(request, 1);
   if (has_rate) own.granted.take();
   const bool fits = counts_[Counts::in_flight_for(request.service)] <= usable(own.in_flight, now) &&
+                    (request.kind == Request::Kind::brief ||
+                     counts_[Counts::lasting_for(request.service)] <= usable(own.lasting, now)) &&
                     (!has_rate || own.granted.held() <= usable(own.rate, now));
   if (has_rate) fits ? own.granted.cool(now + kTimeToLeave) : own.granted.give_back();
   if (!fits) count_in_flight(request, -1);
@@ -174,6 +176,8 @@ void Limits::note_arrival(const Request& request, Instant now) {
 void Limits::count_in_flight(const Request& request, int change) {
   counts_.add(shard_, Counts::in_flight_for(request.service), request.source.value, change);
   if (request.exempt) counts_.add(shard_, Counts::partners_for(request.service), change);
+  if (request.kind == Request::Kind::brief) return;
+  counts_.add(shard_, Counts::lasting_for(request.service), change);
   if (request.kind != Request::Kind::upload) return;
   counts_.add(shard_, Counts::kUploads, request.source.value, change);
   if (!request.is_uploaded) counts_.add(shard_, Counts::kUnfinishedUploads, request.source.value, change);

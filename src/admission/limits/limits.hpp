@@ -7,6 +7,10 @@
 
 namespace seawall::admission {
 
+/// Requests that may last leave the rest of the places in flight to those that will not. So too with the
+/// permits, which a long-poll holds throughout if its application does not say when it has read it.
+constexpr double kLastingShare = 0.75;
+
 /// In the order in which they are looked at.
 enum class Limit : std::uint8_t {
   rate,

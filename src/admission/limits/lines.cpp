@@ -100,6 +100,8 @@ void Lines::count(const Waiter& waiter, int change) {
   size_ += change;
   counts_.add(shard_, Counts::kWaiting, change);
   counts_.add(shard_, Counts::held_back_for(waiter.request.service), change);
+  if (waiter.request.kind != Request::Kind::brief)
+    counts_.add(shard_, Counts::lasting_held_back_for(waiter.request.service), change);
   if (waiter.request.exempt) counts_.add(shard_, Counts::partners_for(waiter.request.service), change);
 }
 
