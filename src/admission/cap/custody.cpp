@@ -29,6 +29,7 @@ void Custody::handle(ShardIndex shard, const Note& note) {
 }
 
 void Custody::on_shard_exit(ShardIndex shard) {
+  handlers_.on_shard_exit(shard);
   // Its connections stay listed for as long as any of its permits is held.
   const auto unconfirmed = std::make_shared<Unconfirmed>(std::exchange(unconfirmed_[shard], {}));
   int unsent = counts_.left_unread_by(shard);

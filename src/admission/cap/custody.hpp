@@ -25,6 +25,8 @@ class Custody {
     /// A request's shard has died.
     std::function<void(const SharedPermit&, const std::function<bool(const Endpoint&)>& may_have_it)>
         on_orphaned = [](auto&&...) {};
+    /// Its places in flight are about to come free.
+    std::function<void(ShardIndex)> on_shard_exit = [](auto&&...) {};
   };
 
   Custody(node::Node& node, ipc::ShardPool& shards, Counts& counts, TimedShard& own_shard);
@@ -45,6 +47,7 @@ class Custody {
 
   /// Until the first permit is taken, it has the previous run's number.
   [[nodiscard]] const UnreadFile& unread_file() const { return unread_file_; }
+  Counts& counts() { return counts_; }
   UnreadBound& unread_bound() { return unread_bound_; }
   /// Of the requests that living shards have sent there.
   [[nodiscard]] size_t unread_at(const Endpoint& application) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "admission/supervisor_end.hpp"
+#include "gateway/supervisor/orphaned_handlers.hpp"
 #include "gateway/supervisor/server_table.hpp"
 #include "gateway/supervisor/unread_copies.hpp"
 #include "proxy/checks/health.hpp"
@@ -26,11 +27,13 @@ class Applications {
  private:
   void tick();
 
+  node::Node& node_;
   admission::Custody& custody_;
   ServerTable& servers_;
   proxy::UnconfirmedRequests unconfirmed_requests_;
   UnreadCopies unread_copies_;
   proxy::HealthChecks health_;
+  OrphanedHandlers orphaned_handlers_;
   Ticker ticker_;
 };
 

@@ -67,6 +67,11 @@ std::set<Endpoint> Orphans::applications() const {
   return all;
 }
 
+size_t Orphans::count_at(const Endpoint& application) const {
+  const auto leads_there = [&](const auto& one) { return one.first.second == application; };
+  return std::ranges::count_if(awaited_, leads_there) + std::ranges::count_if(forgotten_, leads_there);
+}
+
 void Orphans::foresee(const Connection& connection, std::weak_ptr<void> permit) {
   if (!files_.empty()) foreseen_[connection] = std::move(permit);
 }

@@ -39,6 +39,10 @@ class Orphans {
 
   /// Those at the far ends of the connections that it watches.
   [[nodiscard]] std::set<Endpoint> applications() const;
+  /// How many of them lead there.
+  [[nodiscard]] size_t count_at(const Endpoint& application) const;
+  /// Lists the orphans now, and does not wait for a dying process.
+  void look(Instant now);
   /// Whether it holds permits for connections that it has not listed yet.
   [[nodiscard]] bool has_yet_to_look() const { return awaits_all_; }
 
@@ -54,7 +58,6 @@ class Orphans {
   };
 
   [[nodiscard]] Listing list(Instant now) const;
-  void look(Instant now);
   void list_for_next_run(Instant now);
 
   std::function<bool(const Endpoint&)> is_application_;

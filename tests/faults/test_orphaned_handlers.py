@@ -1,0 +1,49 @@
+"""Handlers run on after their shard or gateway has ended."""
+import threading
+
+import pytest
+
+from rig.client import tally
+from rig.mesh import Mesh, Service
+from rig.shell import require, sh, together, until
+
+LIMIT = 4
+
+
+def block_handlers(mesh):
+    """Requests for /slow run until the event is set. Returns it, and a list of those that have begun."""
+    application, may_end, begun = mesh.application(), threading.Event(), []
+    answer = application.handle
+
+    def handle(request):
+        if request.path == "/slow":
+            begun.append(request)
+            may_end.wait()
+        return answer(request)
+    application.handle = handle
+    return may_end, begun
+
+
+def end_the_run(mesh, fault):
+    if fault == "restart":
+        mesh.must("restart a1")
+    elif fault == "crash":
+        mesh.kill("a1")
+        mesh.start("a1")
+    else:
+        sh("kill -9 " + " ".join(map(str, mesh.workers("a1"))))
+
+
+@pytest.mark.parametrize("fault", ["restart", "crash", "shard_dies"])
+def test_handlers_of_an_earlier_run_keep_their_places_until_they_end(fault):
+    """The other service has the same server, and a limit of its own."""
+    limits = "".join(f"[gateway.service.{name}]\nmax_in_flight = {LIMIT}\n" for name in ("payments", "other"))
+    mesh = Mesh(services=[Service(), Service("other", 8000)], extra="[gateway]\napplication_timeout_s = 3\n" + limits).up()
+    may_end, begun = block_handlers(mesh)
+    require(until(lambda: together(lambda _: mesh.ask("/slow", timeout=60), range(LIMIT)) and len(begun) == LIMIT, 90), "the handlers did not begin")
+    end_the_run(mesh, fault)
+    assert until(lambda: mesh.client(service=1).ask_once(timeout=60).status == 200, 90)
+    labels = tally(together(lambda _: mesh.ask("/slow", timeout=60), range(LIMIT)))
+    assert len(begun) == LIMIT, labels
+    may_end.set()
+    assert until(lambda: mesh.ask(timeout=60).status == 200, 90)
