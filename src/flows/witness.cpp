@@ -4,20 +4,70 @@
 #include "flows/tunnel.hpp"
 
 namespace seawall::flows {
+namespace {
+
+/// Nodes that one cut hides are all missed within this.
+constexpr Duration kOneStroke = 1s;
+
+}  // namespace
+
+size_t Witness::gateways_reached() const {
+  return std::ranges::count_if(config_.gateways(), [this](const config::Gateway* gateway) {
+    return gateway->id == mesh_.self() || is_reachable(mesh_, gateway->id);
+  });
+}
+
+size_t Witness::sites_reached() const {
+  return std::ranges::count_if(config_.sites, [this](const config::Site& site) {
+    return std::ranges::any_of(site.machines,
+                               [this](const auto& one) { return is_reachable(mesh_, one.id); });
+  });
+}
 
 bool Witness::is_cut_off() const {
-  const auto reaches = [this](const auto& node) { return is_reachable(mesh_, node.id); };
-  const auto reaches_site = [&](const config::Site& site) {
-    return std::ranges::any_of(site.machines, reaches);
+  return gateways_reached() == 0 && 2 * sites_reached() <= config_.sites.size();
+}
+
+bool Witness::could_serve(const std::function<bool(mesh::NodeId)>& includes) const {
+  const auto is_in = [&](const config::Member* member) { return includes(member->id); };
+  const auto is_origin_in = [&](const config::Origin& origin) {
+    return std::ranges::any_of(origin.gateways, includes, &config::Gateway::id);
   };
-  return std::ranges::none_of(config_.gateways(),
-                              [&](const auto* one) { return one->id == mesh_.self() || reaches(*one); }) &&
-         2 * std::ranges::count_if(config_.sites, reaches_site) <= std::ssize(config_.sites);
+  const auto gateways = config_.gateways();
+  return 2 * std::ranges::count_if(gateways, is_in) > std::ssize(gateways) &&
+         2 * std::ranges::count_if(config_.origins, is_origin_in) > std::ssize(config_.origins) &&
+         std::ranges::any_of(config_.machines(), is_in);
+}
+
+void Witness::review_doubt() {
+  for (const config::Member* member : config_.members()) {
+    if (is_reachable(mesh_, member->id)) {
+      lost_for_[member->id] = 0s;
+    } else if (const auto lost = lost_for_.find(member->id); lost != lost_for_.end()) {
+      lost->second += kPeriod;
+    }
+  }
+  const auto was_lost_within = [this](Duration span) {
+    return [this, span](mesh::NodeId id) {
+      const auto lost = lost_for_.find(id);
+      return lost != lost_for_.end() && lost->second > 0s && lost->second <= span;
+    };
+  };
+  doubt_left_ = std::max<Duration>(doubt_left_ - kPeriod, 0s);
+  alone_for_ = gateways_reached() == 0 ? alone_for_ + kPeriod : 0s;
+  if (alone_for_ >= kPatience || 2 * sites_reached() > config_.sites.size() ||
+      !could_serve(was_lost_within(Duration::max()))) {
+    doubt_left_ = 0s;
+  } else if (alone_for_ == 0s && could_serve(was_lost_within(kOneStroke))) {
+    doubt_left_ = kLongestDoubt;
+  }
 }
 
 void Witness::tick() {
-  const bool cut_off = is_cut_off();
+  if (config_.find_gateway(mesh_.self()) == nullptr) review_doubt();
+  const bool cut_off = is_cut_off() || doubt_left_ > 0s;
   v1::GatewayMessage message;
+  if (doubt_left_ > 0s) message.mutable_testimony()->set_is_outnumbered(true);
   for (const config::Gateway* gateway : config_.gateways()) {
     Duration& missed = missed_[gateway->id];
     missed = gateway->id == mesh_.self() || is_reachable(mesh_, gateway->id) ? 0s : missed + kPeriod;

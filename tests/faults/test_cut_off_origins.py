@@ -6,10 +6,7 @@ import pytest
 from rig.client import tally
 from rig.mesh import Mesh
 from rig.network import drop, link
-from rig.open_bug import excused_if
-from rig.shell import require, until
-
-ANNOUNCES = pytest.mark.open_bug("a site announces although none of the gateways that it reaches has a majority of the ledger")
+from rig.shell import require, together, until
 
 
 def test_a_pooled_client_can_pay_while_its_origin_is_cut_off():
@@ -29,7 +26,7 @@ def test_a_pooled_client_can_pay_while_its_origin_is_cut_off():
     assert labels[-1] == "200" and len(labels) <= 2, labels
 
 
-@pytest.mark.parametrize("region", [pytest.param("a1 s1 c-1", marks=ANNOUNCES, id="with_controller"), pytest.param("a1 s1", id="without")])
+@pytest.mark.parametrize("region", [pytest.param("a1 s1 c-1", id="with_controller"), pytest.param("a1 s1", id="without")])
 def test_a_cut_off_regions_clients_pay_through_another_site(region):
     mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, sites={"s1": [link(1, prefer=300)], "s2": [link(2, prefer=200)]}).up()
     rest = ", ".join(mesh.address[name] for name in mesh.nodes() if name not in region.split())
@@ -42,5 +39,16 @@ def test_a_cut_off_regions_clients_pay_through_another_site(region):
     labels = tally(mesh.ask(key=f"pay-{n}") for n in range(10))
     mesh.kill("s1")
     require(until(lambda: mesh.ask(key="elsewhere", timeout=2).status == 200, 30), "the other site cannot serve either")
-    with excused_if(labels == {"503 ledger_unavailable": 10}):
-        assert labels == {"200": 10}
+    assert labels == {"200": 10}
+
+
+def test_a_region_that_is_cut_off_with_the_controller_resets_no_client_of_the_others():
+    mesh = Mesh({"a": ["a1"], "b": ["b1"], "c": ["c1"]}, sites={"s1": [link(1, prefer=300)], "s2": [link(2, prefer=200)]}).up()
+    require(until(lambda: sorted(mesh.router.routes()) == [1, 2], 60), "a site does not announce")
+    clients = [mesh.client_of(gateway) for gateway in ("b1", "c1") * 5]
+    rest = ", ".join(mesh.address[name] for name in ("b1", "c1", "s2"))
+    for name in ("a1", "s1", "c-1"):
+        drop(name, f"ip saddr {{ {rest} }}")
+        drop(name, f"ip daddr {{ {rest} }}", "output")
+    assert until(lambda: list(mesh.router.routes()) == [2], 60)
+    assert tally(together(lambda client: client.ask(timeout=60), clients)) == {"200": 10}

@@ -42,6 +42,8 @@ void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, I
   if (message.has_beacon() && from.role == config::Role::gateway) take_beacon(from, message.beacon(), now);
   if (message.has_regulars() && from.role == config::Role::gateway)
     take_regulars(from.id, message.regulars());
+  if (message.testimony().is_outnumbered() && from.role == config::Role::controller)
+    outnumbered_[from.id] = now;
   for (const std::uint32_t id : message.testimony().silent_gateways()) {
     if (config_.find_gateway(NodeId{id}) != nullptr) entries_[NodeId{id}].accusers[from.id] = now;
   }
@@ -82,6 +84,7 @@ void Roster::give_regulars() {
 }
 
 void Roster::refresh(Instant now) {
+  std::erase_if(outnumbered_, [now](const auto& word) { return now - word.second > kTestimonyLife; });
   const size_t slots_before = slots_.size();
   slots_.clear();
   for (const config::Gateway* gateway : config_.gateway_slots()) {
@@ -212,6 +215,11 @@ bool Roster::knows_all_flows_of(Instant then) const {
 }
 
 bool Roster::is_cut_off() const {
+  if (2 * outnumbered_.size() > config_.controllers.size()) {
+    const auto is_reached = [this](const auto* gateway) { return is_reachable(mesh_, gateway->id); };
+    if (2 * std::ranges::count_if(config_.gateways(), is_reached) < std::ssize(config_.gateways()))
+      return true;
+  }
   bool any_may_live = false;
   for (const config::Gateway* gateway : config_.gateways()) {
     if (is_reachable(mesh_, gateway->id)) return false;

@@ -49,7 +49,8 @@ class Roster {
   [[nodiscard]] bool is_usable(NodeId gateway) const;
   /// Every gateway is dead by a quorum's word, or has shown since then that we have all its flows.
   [[nodiscard]] bool knows_all_flows_of(Instant then) const;
-  /// We reach no gateway, and some may well be alive: no quorum says otherwise.
+  /// We reach no gateway, and some may well be alive: no quorum says otherwise. Or we reach only a minority,
+  /// and most controllers say that they are outnumbered too.
   [[nodiscard]] bool is_cut_off() const;
   /// How many flows of runs that are gone took the room of living ones at the last refresh.
   [[nodiscard]] size_t excess_gone_flows() const { return excess_gone_flows_; }
@@ -81,6 +82,7 @@ class Roster {
   Edge& edge_;
   std::map<NodeId, Entry> entries_;
   std::set<NodeId> preferred_;
+  std::map<NodeId, Instant> outnumbered_;  // when each controller last said so
   std::map<RunId, Instant> last_gone_;
   size_t excess_gone_flows_ = 0;
   bool has_new_regulars_ = false;
