@@ -37,8 +37,12 @@ void Progress::set_members(const std::vector<NodeId>& sites, const std::vector<N
 }
 
 void Progress::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
-  const auto entry = nodes_.find(from);
-  if (entry == nodes_.end()) return;
+  const bool is_standby = from != mesh::principal_of(from) && nodes_.contains(mesh::principal_of(from));
+  if (is_standby && ask.in_service())
+    standbys_.try_emplace(from, Node{.reachable_at = now, .advanced_at = now, .goal_set_at = now});
+  auto& known = nodes_.contains(from) ? nodes_ : standbys_;
+  const auto entry = known.find(from);
+  if (entry == known.end()) return;
   Node& node = entry->second;
   if (node.run != ask.run()) {
     node.run = ask.run();
@@ -62,7 +66,7 @@ void Progress::handle_ask(NodeId from, const wire::Ask& ask, Instant now) {
 
 void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instant now) {
   const Version usual = releasable(head, now);
-  for (auto& [id, node] : nodes_) {
+  const auto review = [&](NodeId id, Node& node) {
     const mesh::Peer* peer = mesh.find_peer(id);
     if (peer != nullptr && peer->reachable) {
       if (now > node.reachable_at + kLease)
@@ -77,13 +81,18 @@ void Progress::tick(const mesh::Mesh& mesh, Version staged, Version head, Instan
     if (node.holds >= staged) node.excused_until = {};
     if (now > node.advanced_at + kPatience || now > node.goal_set_at + kLongestDebt)
       node.excused_until = now + kStuckExcuse;
-  }
+  };
+  for (auto& [id, node] : nodes_) review(id, node);
+  for (auto& [id, standby] : standbys_) review(id, standby);
+  std::erase_if(standbys_, [now](const auto& entry) { return now >= entry.second.reachable_at + kSilence; });
 }
 
 Version Progress::staged(Version head, Instant now) const {
   Version staged = head;
-  for (const auto& [id, node] : nodes_) {
-    if (node.is_awaited(now)) staged = std::min(staged, node.holds);
+  for (const auto* known : {&nodes_, &standbys_}) {
+    for (const auto& [id, node] : *known) {
+      if (node.is_awaited(now)) staged = std::min(staged, node.holds);
+    }
   }
   return staged;
 }

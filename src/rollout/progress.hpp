@@ -64,7 +64,8 @@ class Progress {
   [[nodiscard]] Version noted(Version released, Instant now) const;
 
   std::map<NodeId, Node> nodes_;
-  Version bridged_roster_;  // half of the roster before it know of this one
+  std::map<NodeId, Node> standbys_;  // that have had a lease, and so may be carrying their site's traffic
+  Version bridged_roster_;           // half of the roster before it know of this one
   Instant bridge_ends_;
 };
 
