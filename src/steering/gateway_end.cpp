@@ -7,6 +7,13 @@ namespace seawall::steering {
 void add_sibling_board(node::Node& gateway) {
   gateway.mesh().on_receive(mesh::Topic::siblings, [&gateway, board = SiblingBoard()](
                                                        const mesh::Peer& from, ByteView payload) mutable {
+    if (from.role == config::Role::controller) {
+      wire::Reach reach;
+      for (const mesh::Peer& site : gateway.mesh().peers(config::Role::site)) {
+        if (site.reachable) reach.add_machines(site.id.value);
+      }
+      return send_latest(gateway.mesh(), from.id, mesh::Topic::siblings, reach.SerializeAsString());
+    }
     const config::Machine* machine = machine_of(from.id, gateway.config());
     auto standing = mesh::decode<wire::Standing>(payload);
     if (machine == nullptr || !standing) return;

@@ -1,4 +1,5 @@
-// Steering at a gateway, which only passes word between the machines of a site. See site/siblings.hpp.
+// Steering at a gateway, which only passes word between the machines of a site (site/siblings.hpp), and tells
+// the leader which of them it reaches (controller/hearsay.hpp).
 #pragma once
 
 #include "node/node.hpp"

@@ -563,10 +563,14 @@ std::vector<std::string> Scheduler::stale_sites(const std::vector<bool>& drained
   std::vector<std::string> stale;
   for (size_t site = 0; site < heard_.size(); ++site) {
     const std::string& unknown = unknown_to(site);
-    if (!unknown.empty() && !drained[site] && is_alive(site, now)) {
-      stale.push_back(fmt::format("the new mesh.toml at {}, which does not know {}",
-                                  layout_->sites[site].name, describe_unknown(unknown)));
-    }
+    if (unknown.empty() || drained[site] || !is_alive(site, now)) continue;
+    const std::string& name = layout_->sites[site].name;
+    stale.push_back(
+        heard_[site].report.is_unmet
+            ? fmt::format("a session between {} and the gateway {}, which may need the new mesh.toml", name,
+                          unknown)
+            : fmt::format("the new mesh.toml at {}, which does not know {}", name,
+                          describe_unknown(unknown)));
   }
   return stale;
 }

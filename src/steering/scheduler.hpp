@@ -26,6 +26,7 @@ struct SiteReport {
   std::set<std::uint32_t> gateways;  ///< The ids of those in its config. Empty if it does not tell.
   std::map<size_t, announce::Families> lacking;  ///< By neighbour: what a usable one does not hear of.
   std::set<size_t> up_to_date;  ///< The neighbours that are usable by a machine to which nothing is unknown.
+  bool is_unmet = false;  ///< Its config has the `unknown` gateway, but the two have never had a session.
 
   [[nodiscard]] announce::Families lacking_on(size_t neighbour) const {
     const auto found = lacking.find(neighbour);

@@ -26,6 +26,7 @@ class SiteEndTest : public testing::Test {
     wire::Orders orders;
     orders.set_generation(generation);
     orders.set_term(term);
+    orders.set_answers(answered);
     orders.set_founded_ms(founded_ms);
     orders.set_names_every_link(term != 0);
     if (pinned_in_term) (*orders.mutable_stamps())["transit"].set_term(*pinned_in_term);
@@ -42,6 +43,7 @@ class SiteEndTest : public testing::Test {
   std::optional<StandInSite> site{std::in_place, files, "site-0"};
   std::vector<wire::Report> reports;
   std::uint64_t founded_ms = 0;
+  std::uint64_t answered = 0;
   UpstreamFilter ordered_filter;
 };
 
@@ -74,6 +76,25 @@ TEST_F(SiteEndTest, AsksForOrdersBeforeItAnnouncesAfterALongAbsence) {
   EXPECT_TRUE(site->end.may_announce(true, back - 1h));
   order(controller, 6, ExportAction::withdraw);
   EXPECT_TRUE(site->end.may_announce(false, back));
+}
+
+TEST_F(SiteEndTest, BeginsToAnnounceOnlyOnOrdersThatAnswerItsReport) {
+  const Instant now = Clock::now();
+  order(controller, 5, ExportAction::announce);
+  EXPECT_FALSE(site->end.may_announce(false, now));
+  ASSERT_TRUE(run_until([&] { return !reports.empty() && reports.back().question() != 0; }));
+  order(controller, 6, ExportAction::announce);
+  EXPECT_FALSE(site->end.may_announce(false, now));
+  answered = reports.back().question();
+  order(controller, 6, ExportAction::announce);
+  EXPECT_TRUE(site->end.may_announce(false, now));
+}
+
+TEST_F(SiteEndTest, BeginsToAnnounceIfNoLeaderAnswers) {
+  const Instant start = Clock::now();
+  for (Duration passed{}; passed < 2s; passed += 50ms)
+    EXPECT_FALSE(site->end.may_announce(false, start + passed));
+  EXPECT_TRUE(site->end.may_announce(false, start + 2s));
 }
 
 TEST_F(SiteEndTest, IgnoresTheLeaderOfAStoreThatWasReplaced) {

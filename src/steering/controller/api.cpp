@@ -221,12 +221,35 @@ void refuse_damping(const Scheduler& scheduler, const ExportActions& orders, Ins
   }
 }
 
+void refuse_if_deaf(const config::Machine& machine, const Hearsay& hearsay) {
+  if (!hearsay.is_deaf(machine.id)) return;
+  throw InputError(
+      "{} would go on announcing: gateways reach it, but it hears no orders from this controller; reload "
+      "its mesh.toml, or stop it",
+      machine.name);
+}
+
+void check_all_hear(const DrainRequest& wanted, const Leader& leader, const Hearsay& hearsay) {
+  for (size_t site = 0; site < leader.sites().size(); ++site) {
+    for (const config::Machine& machine : leader.sites()[site].site().machines) {
+      if (std::ranges::count(wanted.sites, site) > 0 || wanted.named_machines.contains(machine.name))
+        refuse_if_deaf(machine, hearsay);
+    }
+  }
+}
+
 /// Without an action, unpins.
-void pin(Scheduler& scheduler, const Json& body, std::optional<ExportAction> action) {
+void pin(Leader& leader, const Hearsay& hearsay, const Json& body, std::optional<ExportAction> action) {
+  Scheduler& scheduler = leader.scheduler();
   const std::vector<LinkIndex> links = links_of(body, scheduler.layout());
   const bool force = body.value("force", false);
   const Instant now = Clock::now();
   if (!force) {
+    for (const LinkIndex link : action == ExportAction::withdraw ? links : std::vector<LinkIndex>()) {
+      for (const config::Machine& machine :
+           leader.sites()[scheduler.layout().links[link].site].site().machines)
+        refuse_if_deaf(machine, hearsay);
+    }
     // The scheduler's graver refusal comes first, or forcing the pin would pass it unseen.
     Scheduler trial = scheduler;
     trial.pin(links, action, false, now);
@@ -315,6 +338,7 @@ class Api {
       DrainRequest wanted(drained, body, leader);
       const bool force = body.value("force", false);
       if (!force) check_machines_may_drain(wanted.machines, leader);
+      if (!force && drained) check_all_hear(wanted, leader, services_.hearsay);
       leader.scheduler().drain(wanted.sites, drained, force, Clock::now());
       leader.drain_machines(wanted.named_machines, drained);
     } catch (const InputError& error) {
@@ -344,11 +368,12 @@ void add_routes(Services& services, std::function<Leader*()> find_leader) {
   api.add_command("/v1/steering/mode", [](Leader& leader, const Json& body) {
     leader.set_mode(config::parse_steering_mode(body.at("mode").get<std::string>()));
   });
-  api.add_command("/v1/steering/pin", [](Leader& leader, const Json& body) {
-    pin(leader.scheduler(), body, parse_action(body.at("lever").get<std::string>()));
+  api.add_command("/v1/steering/pin", [&services](Leader& leader, const Json& body) {
+    pin(leader, services.hearsay, body, parse_action(body.at("lever").get<std::string>()));
   });
-  api.add_command("/v1/steering/unpin",
-                  [](Leader& leader, const Json& body) { pin(leader.scheduler(), body, std::nullopt); });
+  api.add_command("/v1/steering/unpin", [&services](Leader& leader, const Json& body) {
+    pin(leader, services.hearsay, body, std::nullopt);
+  });
   api.add_command("/v1/steering/reshape", [](Leader& leader, const Json&) { leader.scheduler().reshape(); });
   services.node.api().add("POST", "/v1/steering/drain", std::bind_front(&Api::drain, api, true));
   services.node.api().add("POST", "/v1/steering/undrain", std::bind_front(&Api::drain, api, false));

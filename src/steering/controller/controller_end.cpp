@@ -42,6 +42,10 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store, RefuseExport
   }
   store.on_leadership([this](std::optional<store::Term> term) { on_leadership(term); });
   node.mesh().on_receive(mesh::Topic::load, std::bind_front(&ControllerEnd::on_report, this));
+  node.mesh().on_receive(mesh::Topic::siblings, [this](const mesh::Peer& from, ByteView payload) {
+    const auto reach = mesh::decode<wire::Reach>(payload);
+    if (reach && from.role == config::Role::gateway) services_.hearsay.on_answer(*reach);
+  });
   node.on_reload([this] { reload_atlas(); });
   add_routes(services_, [this] { return leader_.get(); });
   publish();
@@ -94,6 +98,7 @@ void ControllerEnd::on_report(const mesh::Peer& from, ByteView payload) {
 }
 
 void ControllerEnd::tick(Instant now) {
+  services_.hearsay.tick(leader_ != nullptr, now);
   if (leader_) return leader_->tick(now);
   if (term_ && !reading_) take_over();
 }
@@ -101,7 +106,13 @@ void ControllerEnd::tick(Instant now) {
 void ControllerEnd::publish() {
   services_.node.add_needs([this] {
     if (!leader_) return std::vector<std::string>{};
-    return leader_->scheduler().stale_sites(leader_->scheduler().state().drained, Clock::now());
+    auto needs = leader_->scheduler().stale_sites(leader_->scheduler().state().drained, Clock::now());
+    for (const config::Machine* machine : services_.node.config().machines()) {
+      if (services_.hearsay.is_deaf(machine->id))
+        needs.push_back(fmt::format("a way to {}, which gateways reach, and which may need the new mesh.toml",
+                                    machine->name));
+    }
+    return needs;
   });
   services_.node.add_status("steering", [this] {
     http::Json status{{"map_networks", services_.atlas->graph.size()},

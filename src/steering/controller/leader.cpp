@@ -102,6 +102,18 @@ std::string unknown_to(const wire::Report& report, node::Node& node) {
   return {};
 }
 
+/// A gateway that has missed the reload for a site refuses it, so the site lacks its flows.
+void note_unmet_gateways(SiteReport& read, const wire::Report& report, Services& services, Instant now) {
+  for (const std::uint32_t id : report.unmet_gateways()) {
+    const config::Gateway* gateway = services.node.config().find_gateway({id});
+    if (gateway == nullptr || !services.hearsay.is_running(gateway->id, now)) continue;
+    if (!read.is_silent) read.gateways.erase(id);
+    if (!read.unknown.empty()) continue;
+    read.unknown = gateway->name;
+    read.is_unmet = true;
+  }
+}
+
 /// The fields that keep the site's machines from announcing.
 wire::Orders restraints_on(const Scheduler& scheduler, SiteIndex site) {
   wire::Orders orders;
@@ -237,8 +249,10 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   read.unknown = unknown_to(report, services_.node);
   read.is_silent = report.orders().drained() || !report.orders().awaited_endpoint().empty() ||
                    std::ranges::none_of(report.links(), &wire::Report::Link::usable);
-  if (auto whole = machines.on_report(machine, std::move(read), drained_machines(), now))
-    scheduler_->on_report(*site, std::move(*whole), now);
+  note_unmet_gateways(read, report, services_, now);
+  auto whole = machines.on_report(machine, std::move(read), drained_machines(), now);
+  const bool is_judged = whole.has_value();
+  if (whole) scheduler_->on_report(*site, std::move(*whole), now);
   SiteOverrides overrides = read_overrides(report.orders(), machines.site());
   if (has_closed_sites_drain(report.orders(), scheduler_->state()))
     overrides.drained = scheduler_->state().drained[*site];
@@ -251,18 +265,19 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
     needs_generation_ = true;
     return commit();
   }
-  answer_report(from, *site, report);  // first, since a write under way keeps it from catching up
+  answer_report(from, *site, report, is_judged);  // first, since a write under way keeps it from catching up
   if (has_vouched) commit();
 }
 
-void Leader::answer_report(config::NodeId from, SiteIndex site, const wire::Report& report) {
+void Leader::answer_report(config::NodeId from, SiteIndex site, const wire::Report& report, bool is_judged) {
   const auto committed = committed_.find(from);
   if (committed == committed_.end()) return;
   const wire::Orders& orders = committed->second;
   if (is_outdated(orders, *scheduler_, site)) return commit();
   const std::uint64_t theirs = report.orders().generation();
   const bool agrees = theirs == orders.generation() && same_orders(report.orders(), orders);
-  if (!agrees || !report.confirmed()) send_orders(from);
+  const std::uint64_t question = is_judged ? report.question() : 0;
+  if (!agrees || !report.confirmed() || question != 0) send_orders(from, question);
   // If the site is ahead, either we have been deposed and the write will fail, or the store has gone back.
   if (!agrees && theirs >= generation_ && theirs - generation_ < kMaxGenerationLead && !writing_) {
     generation_ = theirs;
@@ -440,13 +455,15 @@ wire::Orders Leader::orders_for(SiteIndex site) const {
   return orders;
 }
 
-void Leader::send_orders(config::NodeId machine) {
+void Leader::send_orders(config::NodeId machine, std::uint64_t question) {
   constexpr size_t kMaxBacklogBytes = 4096;  // A site that still differs will say so, and be told again.
   const auto orders = committed_.find(machine);
   mesh::Mesh& mesh = services_.node.mesh();
   if (orders == committed_.end() || mesh.backlog_bytes(orders->first, mesh::Topic::plan) > kMaxBacklogBytes)
     return;
-  mesh.send_message(orders->first, mesh::Topic::plan, as_bytes(orders->second.SerializeAsString()));
+  wire::Orders sent = orders->second;
+  sent.set_answers(question);
+  mesh.send_message(machine, mesh::Topic::plan, as_bytes(sent.SerializeAsString()));
 }
 
 }  // namespace seawall::steering

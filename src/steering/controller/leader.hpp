@@ -4,6 +4,7 @@
 
 #include "base/thread_pool.hpp"
 #include "node/node.hpp"
+#include "steering/controller/hearsay.hpp"
 #include "steering/controller/site_machines.hpp"
 #include "steering/controller/witnesses.hpp"
 #include "steering/renames.hpp"
@@ -29,6 +30,7 @@ struct Services {
   std::shared_ptr<const Atlas> atlas;
   RefuseExport refuse_export;
   FindAcceptance accepted;
+  Hearsay hearsay{node.mesh(), node.config()};
 };
 
 using LostModes = std::map<std::string, std::pair<Stamp, std::optional<Mode>>>;
@@ -73,8 +75,9 @@ class Leader {
   /// Returns when any of its machines was last heard.
   Instant listen_to(SiteMachines& machines) const;
   void write();
-  void send_orders(config::NodeId machine);
-  void answer_report(config::NodeId from, SiteIndex site, const wire::Report& report);
+  void send_orders(config::NodeId machine, std::uint64_t question = 0);
+  /// `is_judged` if the scheduler has had that report.
+  void answer_report(config::NodeId from, SiteIndex site, const wire::Report& report, bool is_judged);
   [[nodiscard]] wire::Orders orders_for(SiteIndex site) const;
 
   Services& services_;

@@ -19,6 +19,7 @@ void add_gateways(SiteReport& whole, const SiteReport& machine) {
   if (!machine.unknown.empty()) {
     whole.is_silent = machine.is_silent && (whole.is_silent || whole.unknown.empty());
     whole.unknown = machine.unknown;
+    whole.is_unmet = machine.is_unmet;
   }
   if (machine.gateways.empty()) return;
   if (whole.gateways.empty()) whole.gateways = machine.gateways;

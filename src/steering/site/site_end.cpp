@@ -12,17 +12,14 @@ namespace {
 
 constexpr std::uint32_t kStoredFormat = 1;
 constexpr Duration kWaitForOrders = 2s;
+constexpr Duration kQuestionPeriod = 200ms;
+constexpr int kMostQuestions = 10;  // A leader of 0.5.0 answers none.
+/// Less than a starting site waits for the gateways' flows.
+constexpr Duration kTimeToMeet = 2s;
 constexpr Duration kLongAbsence = 3s;
 constexpr Duration kWaitAfterAbsence = 1s;
 constexpr Duration kRefusalShown = 3s;   // A leader repeats refused orders every second.
 constexpr size_t kSampledClients = 150;  // So that a report fits one datagram.
-
-bool is_drained(const wire::Orders& orders, const config::MeshConfig& config) {
-  const auto awaited = Endpoint::parse(orders.awaited_endpoint());
-  if (awaited && config.find_service(*awaited) == nullptr) return true;
-  return orders.drained() &&
-         std::ranges::count(config.gateways(), orders.awaited_gateway(), &config::Gateway::name) == 0;
-}
 
 /// A renamed neighbour goes by its old name until the leader knows the new one.
 std::string name_in(const wire::Orders& orders, const config::Neighbour& neighbour) {
@@ -90,6 +87,7 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherite
       orders_file_(node.loop(), node.directories().state / "steering-orders"),
       inherited_(std::move(inherited)),
       is_successor_(!inherited_.empty()),
+      needs_answer_(!is_successor_),
       machines_in_service_(site().machines.size()),
       meter_(site()),
       loads_(self().neighbours.size()),
@@ -103,7 +101,9 @@ SiteEnd::SiteEnd(node::Node& node, Hooks hooks, announce::Announcements inherite
   node.mesh().on_session([this](const mesh::Peer& peer) {
     if (peer.role == config::Role::controller && hooks_.is_on_duty())
       send_report(node_.mesh(), peer.id, report());
-    if (peer.role == config::Role::gateway) tell_siblings(peer.id);
+    if (peer.role != config::Role::gateway) return;
+    tell_siblings(peer.id);
+    if (met_.insert(peer.id).second && !orders_.awaited_gateway().empty()) obey();
   });
   node.on_reload([this] {
     meter_ = LoadMeter(site());
@@ -135,7 +135,19 @@ bool SiteEnd::has_orders(Instant now) const {
   return confirmed_ || is_successor_ || (knows_siblings && now - started_ > kWaitForOrders);
 }
 
+// Orders that come unasked, as a new leader's do, may be from before it knew what this site lacks.
+bool SiteEnd::awaits_answer(Instant now) {
+  if (!needs_answer_ || now < next_question_) return needs_answer_;
+  if (questions_asked_ == 0) question_ = secret_number() | 1;
+  next_question_ = now + kQuestionPeriod;
+  needs_answer_ = ++questions_asked_ <= kMostQuestions;
+  send_reports();
+  return needs_answer_;
+}
+
 bool SiteEnd::may_announce(bool is_announcing, Instant now) {
+  needs_answer_ &= !is_announcing;
+  if (awaits_answer(now)) return false;
   if (!is_announcing && in_touch_at_ && now - *in_touch_at_ >= kLongAbsence) {
     if (now - asked_at_ >= kLongAbsence) {
       asked_at_ = now;
@@ -173,7 +185,10 @@ void SiteEnd::take_leaders_orders(const mesh::Peer& from, ByteView payload) {
   if (orders->generation() < orders_.generation() + !same_orders(*orders, orders_)) return;
   announce::FiltersByNeighbour filters;
   for (const auto& [neighbour, filter] : orders->filters()) filters[neighbour] = unpack_filter(filter);
+  const bool is_answer = question_ != 0 && orders->answers() == question_;
+  orders->clear_answers();
   if (!take_orders(std::move(*orders))) return;
+  needs_answer_ &= !is_answer;
   confirmed_ = true;
   in_touch_at_ = Clock::now();
   filters_.take(std::move(filters), orders_.generation(), Clock::now());
@@ -219,13 +234,21 @@ void SiteEnd::save_orders() {
   orders_file_.save(orders_.SerializeAsString());
 }
 
+bool SiteEnd::is_site_drained() const {
+  const auto awaited = Endpoint::parse(orders_.awaited_endpoint());
+  if (awaited && node_.config().find_service(*awaited) == nullptr) return true;
+  return orders_.drained() && std::ranges::none_of(node_.config().gateways(), [this](const auto* gateway) {
+           return gateway->name == orders_.awaited_gateway() && met_.contains(gateway->id);
+         });
+}
+
 bool SiteEnd::is_machine_drained() const {
   return std::ranges::count(orders_.drained_machines(), self().name) > 0;
 }
 
 void SiteEnd::obey() {
   announce::Announcements announcements = inherited_;
-  const bool drained = is_machine_drained() || is_drained(orders_, node_.config());
+  const bool drained = is_machine_drained() || is_site_drained();
   for (const config::Neighbour& neighbour : self().neighbours) {
     const ExportAction action = drained ? ExportAction::withdraw : action_for(orders_, neighbour);
     announcements.try_emplace(neighbour.name,
@@ -318,7 +341,12 @@ wire::Report SiteEnd::report() const {
   *report.mutable_orders() = orders_;
   report.mutable_orders()->clear_neighbours();
   report.set_confirmed(confirmed_ && !filters_.need_repeating(orders_.generation(), Clock::now()));
-  for (const config::Gateway* gateway : node_.config().gateways()) report.add_gateways(gateway->id.value);
+  for (const config::Gateway* gateway : node_.config().gateways()) {
+    report.add_gateways(gateway->id.value);
+    if (!met_.contains(gateway->id) && Clock::now() - started_ >= kTimeToMeet)
+      report.add_unmet_gateways(gateway->id.value);
+  }
+  if (needs_answer_) report.set_question(question_);
   for (const Endpoint& endpoint : node_.config().endpoints()) report.add_endpoints(endpoint_digest(endpoint));
   return report;
 }

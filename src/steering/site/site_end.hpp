@@ -52,8 +52,9 @@ class SiteEnd {
 
   /// False just after a start, while the leader or a sibling may yet say that the disk's orders are old.
   [[nodiscard]] bool has_orders(Instant now) const;
-  /// For whenever all else lets the site announce. One that has been out of touch may have been drained
-  /// meanwhile, so before it begins again it gives the leader a moment to say so.
+  /// For whenever all else lets the site announce. Before the first time, it has the leader judge its config.
+  /// One that has been out of touch may have been drained meanwhile, so it gives the leader a moment to say
+  /// so.
   bool may_announce(bool is_announcing, Instant now);
 
  private:
@@ -64,6 +65,9 @@ class SiteEnd {
   void take_siblings(const mesh::Peer& from, ByteView payload);
   /// False if a later leader has been heard, or they lack a command that the present ones have.
   bool take_orders(wire::Orders orders);
+  /// False once the leader has answered, or has had time to.
+  bool awaits_answer(Instant now);
+  [[nodiscard]] bool is_site_drained() const;
   [[nodiscard]] bool is_machine_drained() const;
   void tell_siblings(config::NodeId gateway);
   void tick(Instant now);
@@ -87,6 +91,11 @@ class SiteEnd {
   Instant started_ = Clock::now();
   std::optional<Instant> in_touch_at_;  // When it last had orders, or could announce.
   Instant asked_at_;
+  bool needs_answer_;
+  std::uint64_t question_ = 0;
+  int questions_asked_ = 0;
+  Instant next_question_;
+  std::set<config::NodeId> met_;  // The gateways that have had a session with this run.
 
   Siblings siblings_;
   size_t machines_in_service_;

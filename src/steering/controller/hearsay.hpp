@@ -1,0 +1,43 @@
+// Tells nodes that are down from those that run, but refuse some others because they have missed a reload.
+//
+// Such a site may know none of the present controllers, and announce on the gateways' lease. So while the
+// leader misses a site's machine, it asks the gateways whether they reach it.
+#pragma once
+
+#include <map>
+
+#include "steering/wire.hpp"
+
+namespace seawall::steering {
+
+class Hearsay {
+ public:
+  Hearsay(mesh::Mesh& mesh, const config::MeshConfig& config) : mesh_(mesh), config_(config) {}
+
+  /// Call it each second.
+  void tick(bool is_leading, Instant now);
+  void on_answer(const wire::Reach& reach);
+
+  /// We have reached that gateway for longer than a site needs to meet it.
+  [[nodiscard]] bool is_running(config::NodeId gateway, Instant now) const;
+  /// Gateways go on reaching that machine, and we do not.
+  [[nodiscard]] bool is_deaf(config::NodeId machine) const;
+
+ private:
+  /// In rounds of questions that were answered, so that our own pause changes nothing.
+  struct Span {
+    std::uint64_t first = 0;
+    std::uint64_t last = 0;
+  };
+
+  [[nodiscard]] bool reaches(config::NodeId node) const;
+
+  mesh::Mesh& mesh_;
+  const config::MeshConfig& config_;
+  std::map<config::NodeId, Instant> reached_since_;  // by gateway
+  std::map<config::NodeId, Span> heard_of_;          // by machine, since we last reached it
+  std::uint64_t round_ = 0;
+  bool is_answered_ = false;
+};
+
+}  // namespace seawall::steering
