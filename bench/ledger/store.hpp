@@ -15,7 +15,7 @@ double resident_bytes();
 struct VoterLoad {
   double keys_per_s = 310'000;
   double seconds = 15;
-  /// With three, each also reads the others' logs, and two of them store each answer.
+  /// With three, each also reads the others' logs.
   int seats = 1;
   /// Each is a gateway on one thread.
   int senders = 4;
