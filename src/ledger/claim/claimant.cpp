@@ -30,13 +30,10 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
               .is_own = [this](NodeId voter) { return voter == mesh_.self(); }},
              owners),
       inquiries_(run_, courier_, live_owners_, owner_),
-      flush_(
-          loop, flush_period(owners * config.gateways().size()),
-          [this] {
-            owner_.flush();
-            on_work();
-          },
-          kLongestFlush) {
+      flush_(loop, flush_period(owners * config.gateways().size()), [this] {
+        owner_.flush();
+        on_work();
+      }) {
   mesh.on_lane([this](const mesh::Peer& peer) {
     if (peer.lane != mesh::kVoterLane) return;
     owner_.handle_session(peer.id);

@@ -138,7 +138,8 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Inquiries inquiries_;
   Batcher flush_;
   Slack slack_;
-  Timer held_batches_{loop_, [this](Instant) { owner_.flush(); }};
+  /// It only asks for a flush, since one of its own would give every other voter a batch too.
+  Timer held_batches_{loop_, [this](Instant) { flush_.request(); }};
   Renewals renewals_;
   Ticker renewal_ticker_{loop_, kRenewalPeriod, [this](Instant) { renew_claims(); }};
 

@@ -145,7 +145,8 @@ void Owner::start(Ticket ticket, std::string note, OnFinding on_finding, Instant
   if (!poll.only_looks() && poll.ticket.holds) ++poll.ticket.holds->attempts;
   enter_open_term(poll);
   ask_voters(poll);
-  if (++unflushed_claims_ >= kFullBatchClaims) flush();
+  unflushed_asks_ += poll.ballots.size();
+  if (unflushed_asks_ >= kFullBatchClaims * layout_.all_voters().size()) flush();
 }
 
 void Owner::enter_open_term(Poll& poll) {
@@ -491,7 +492,7 @@ void Owner::tick(Instant now) {
 }
 
 void Owner::flush() {
-  unflushed_claims_ = 0;
+  unflushed_asks_ = 0;
   for (auto& [voter, outbox] : outboxes_) {
     if (!outbox.has_queue() || !links_.may_send(voter)) continue;
     outbox.flush(run_, max_unconfirmed_bytes_ / 2,

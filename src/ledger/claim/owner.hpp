@@ -175,7 +175,7 @@ class Owner {
   Layout layout_;
   Duration retention_ = Duration::max();
   size_t max_unconfirmed_bytes_;  ///< A voter that is further behind is given no new work.
-  size_t unflushed_claims_ = 0;
+  size_t unflushed_asks_ = 0;
   std::uint64_t dropped_answers_ = 0;
   Numbered<Poll> pending_;  ///< By attempt number.
   absl::flat_hash_set<std::uint64_t> won_;

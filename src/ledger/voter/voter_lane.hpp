@@ -45,7 +45,7 @@ class VoterLane {
   mesh::UdpLane lane_;
   Courier courier_{lane_.mesh()};
   Handlers handlers_;
-  std::map<mesh::Address, NodeId> aliases_;
+  absl::flat_hash_map<mesh::Address, NodeId> aliases_;
   std::vector<mesh::Address> owners_;
   VoterThread voter_;
   Batcher waker_{*loop_, {}, [this] { voter_.wake(); }};  ///< Once a turn, which so paces the commits.
