@@ -23,8 +23,6 @@ ShardEnd::ShardEnd(node::ShardNode& node, ReadStatus read_status, ReadRedirect r
       follow(parse<Briefing>(envelope->body).value());
     } else if (!claimant_) {
       if (envelope->kind == Kind::roster && from.address() == node_.gateway()) early_roster_ = envelope->body;
-    } else if (envelope->kind == Kind::roster) {
-      claimant_->follow(parse<Roster>(envelope->body).value_or(Roster()));
     } else {
       claimant_->receive(from, *envelope);
     }

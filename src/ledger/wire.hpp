@@ -37,7 +37,8 @@ enum class Kind : std::uint8_t {
   reaches,
   receipt,
   briefing,
-  tally
+  tally,
+  packed_roster
 };
 
 struct Envelope {

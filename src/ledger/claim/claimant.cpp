@@ -89,6 +89,8 @@ void Claimant::leave_updates() {
 }
 
 void Claimant::receive(const mesh::Peer& from, const Envelope& envelope) {
+  if (const auto roster = is_roster(envelope.kind) ? courier_.read(from, envelope) : std::nullopt)
+    follow(*roster);
   if (envelope.kind == Kind::inquiry) inquiries_.receive(from.address(), as_bytes(envelope.body));
   if (envelope.kind == Kind::reply) owner_.handle_reply(from.id, envelope.body, Clock::now());
   flush_.request();

@@ -137,8 +137,8 @@ void Station::receive(const mesh::Peer& from, std::string_view bytes) {
     if (keeper_) keeper_->receive(from.id, envelope->body);
   } else if (kind == Kind::receipt) {
     receipts_.handle_receipt(from.id, envelope->body);
-  } else if (kind == Kind::roster) {
-    if (const auto roster = parse<Roster>(envelope->body)) follow(*roster);
+  } else if (is_roster(kind)) {
+    if (const auto roster = read_roster(*envelope, roster_.version()).news) follow(*roster);
   } else if (handlers_.on_message) {
     handlers_.on_message(from, *envelope);
   }
@@ -148,7 +148,7 @@ void Station::handle_session(const mesh::Peer& peer) {
   if (keeper_ && peer.role != Role::site) send(peer.id, keeper_->message());
   receipts_.handle_session(peer.id);
   if (peer.role == Role::site) return;
-  send(peer.id, wrap(Kind::roster, roster_));
+  send(peer.id, RosterMessage(roster_).for_peer(peer));
   next_report_ = {};
   if (handlers_.on_session) handlers_.on_session(peer.id);
 }
@@ -159,9 +159,9 @@ void Station::follow(const Roster& roster) {
   const bool is_outdated =
       roster.ledger() != 0 && roster.ledger() == unproven_.ledger() && roster.version() < unproven_.version();
   roster_ = is_outdated ? unproven_ : roster;
-  const std::string message = wrap(Kind::roster, roster_);
+  const RosterMessage message(roster_);
   for (const Role role : {Role::gateway, Role::controller}) {
-    for (const mesh::Peer& peer : node_.mesh().peers(role)) send(peer.id, message);
+    for (const mesh::Peer& peer : node_.mesh().peers(role)) send(peer.id, message.for_peer(peer));
   }
   seat_voter();
   if (handlers_.on_roster) handlers_.on_roster();

@@ -70,11 +70,11 @@ bool VoterLane::take_up(const Roster& roster) {
 void VoterLane::receive(const mesh::Peer& from, std::string_view bytes) {
   const auto envelope = unwrap(bytes);
   if (!envelope || (from.role != config::Role::gateway && from.role != config::Role::controller)) return;
-  if (envelope->kind != Kind::roster) {
+  if (!is_roster(envelope->kind)) {
     voter_.add(alias_of(from.address()), bytes);
     return waker_.request();
   }
-  if (const auto roster = parse<Roster>(envelope->body); roster && take_up(*roster))
+  if (const auto roster = courier_.read(from, *envelope); roster && take_up(*roster))
     handlers_.on_roster(*roster);
 }
 
