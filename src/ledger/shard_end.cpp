@@ -62,6 +62,10 @@ void ShardEnd::claim(const KeyedRequest& request, std::function<void(Decision)> 
   timer_.set_no_later_than(waiting_.front().deadline);
 }
 
+void ShardEnd::flush(Duration rest) {
+  if (claimant_) claimant_->flush_now(rest);
+}
+
 Duration ShardEnd::lag(Instant now) const {
   return claimant_ ? claimant_->owner().lag(now) : Duration();
 }

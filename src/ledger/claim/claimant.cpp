@@ -31,6 +31,7 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
              owners),
       inquiries_(run_, courier_, live_owners_, owner_),
       flush_(loop, flush_period(owners * config.gateways().size()), [this] {
+        if (Clock::now() < resting_until_) return held_batches_.set_no_later_than(resting_until_);
         owner_.flush();
         on_work();
       }) {
@@ -40,6 +41,12 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
     flush_.request();
   });
   configure();
+}
+
+void Claimant::flush_now(Duration rest) {
+  owner_.flush();
+  on_work();
+  resting_until_ = Clock::now() + rest;
 }
 
 void Claimant::configure() {
