@@ -120,6 +120,30 @@ TEST(Owner, ThatStopsDoesNotLeaveAnOutcomeToItsOwnVoter) {
   EXPECT_FALSE(owner.has_unstored_updates(true));
 }
 
+TEST(Owner, FlushesEarlyOnlyWhenItsBatchesAreFull) {
+  constexpr std::uint32_t kWidth = 8;
+  ByRange<History> histories;
+  for (Range range = 0; range < kRangeCount; ++range) {
+    const std::uint32_t first = range % kWidth * 3;
+    histories[range] = {{2}, {term_of(2, {first, first + 1, first + 2})}};
+  }
+  Roster roster;
+  set_histories(roster, histories);
+  size_t batches = 0;
+  size_t asks = 0;
+  Owner owner(1, {[](NodeId) { return true; },
+                  [&](NodeId, std::string_view batch) {
+                    ++batches;
+                    asks += count_in(batch, Request::claim);
+                  }});
+  owner.set_layout(Layout(roster));
+  for (std::uint64_t number = 0; number < 1000; ++number)
+    owner.claim(
+        {.key = key_number(number), .request = Request::claim}, "", [](const Finding&) {}, Instant(1h));
+  ASSERT_GT(batches, 0);
+  EXPECT_EQ(asks / batches, 32);
+}
+
 TEST_F(OneClaim, DoesNotCountAVoterThatHasRestarted) {
   say_yes(0);
   vote(1, {.has_restarted = true});
