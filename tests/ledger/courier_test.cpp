@@ -54,6 +54,7 @@ class Couriers : public testing::Test {
     post.letters.clear();
     courier.send(kOther, header_for(Kind::batch));
     std::vector<Kind> kinds;
+    kinds.reserve(post.letters.size());
     for (const auto& letter : post.letters) kinds.push_back(unwrap(as_text(letter.payload))->kind);
     return kinds;
   }
