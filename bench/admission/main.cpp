@@ -91,7 +91,7 @@ void measure_news(Figures& figures) {
       gossip.add(admission::SourceId{source}, {.asked = 1, .served = 1});
       gossip.add(admission::TraitValue{Random(merchant)()}, {.asked = 1, .served = 1});
     }
-    const std::string message = gossip.take(now).value().SerializeAsString();
+    const std::string message = gossip.take(histories.sources, 1, now).value().SerializeAsString();
     const double began = thread_cpu_seconds();
     learn(mesh::decode<admission::News>(as_bytes(message)).value(), histories, now);
     spent += thread_cpu_seconds() - began;

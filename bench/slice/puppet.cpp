@@ -174,14 +174,23 @@ void Puppet::play_directory() {
   mesh().on_receive(Topic::directory, [this](const mesh::Peer& from, ByteView bytes) {
     publisher_.handle(from, mesh::decode<flows::v1::DirectoryMessage>(bytes).value(), Clock::now());
   });
+  // The real gateway is the keeper of one puppet. What the others would tell their keepers is left out.
+  const bool is_kept = index_ == size.gateways - 1;
+  if (is_kept) publisher_.set_keepers({kRealGateway});
   every(10ms, [=, this] {
     for (std::uint32_t count = take_owed(); count > 0; --count, ++opened_) {
       publisher_.open(flow(opened_), opened_);
       publisher_.close(flow(opened_ - held), opened_ - held);
     }
-    publisher_.flush();
+    if (is_kept) publisher_.flush();
   });
-  every(600ms, [this] {
+  const auto spread = [this] {
+    publisher_.flush();
+    publisher_.spread();
+  };
+  every((size.sites + size.gateways) * flows::Publisher::kSpreadGap, spread);
+  every(600ms, [=, this] {
+    spread();
     flows::v1::GatewayMessage message;
     message.mutable_beacon()->set_number(++beacons_);
     message.mutable_beacon()->set_wanted(1);

@@ -31,7 +31,7 @@ std::vector<News> make_news(const Size& size) {
       gossip.add(value_of(Trait::network, client % kNetworks), served);
       gossip.add(value_of(Trait::software, random.below(200)), served);
     }
-    all.push_back(gossip.take(now).value());
+    all.push_back(gossip.take(sources, size.gateways - 1, now).value());
   }
   all.erase(all.begin(), all.begin() + all.size() * 2 / 3);  // while histories were young
   return all;

@@ -212,7 +212,7 @@ void Supervisor::count_time(const Load& mesh, bool sheds, Duration elapsed) {
 }
 
 void Supervisor::share_histories(Orders& orders, Instant now) {
-  orders.news = gossip_.take(now);
+  orders.news = gossip_.take(sources(), peers_.size(), now);
   if (orders.news) traits_.review(*orders.news, now);
   for (auto& [id, peer] : peers_) {
     if (!peer.is_fresh(now) || now < peer.next_bequest ||

@@ -181,6 +181,7 @@ void Rig::deliver(const PaperMesh::Letter& letter, Gateway& gateway) {
   } else if (letter.topic == mesh::Topic::flows &&
              gateway.supervisor.shards().handle_report(letter.from, letter.payload)) {
     gateway.supervisor.shards().publish();
+    if (spreads_at_once) gateway.supervisor.publisher().spread();
   }
 }
 
@@ -226,6 +227,7 @@ bool Rig::carry_packets() {
         shard->logic.report();
       }
       gateways[i]->supervisor.shards().publish();
+      if (spreads_at_once) gateways[i]->supervisor.publisher().spread();
     }
     if (!sites[i]) continue;
     for (const Bytes& ip : std::exchange(sites[i]->edge.sent, {})) {

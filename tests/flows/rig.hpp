@@ -107,6 +107,7 @@ class Rig : public testing::Test {
 
   bool over_ipv6 = false;  ///< For clients that dial from now on.
   TcpKind tcp_kind = TcpKind::hybrid;
+  bool spreads_at_once = true;  ///< Or a flow is known only to its gateway's keeper until the next beacon.
   double idle_share = 1;
   size_t max_sockets = 10'000;
   config::MeshConfig config;

@@ -7,30 +7,45 @@ constexpr Duration kPeriod = 450ms;
 /// The busiest come early in a period, so they have their places before these run out.
 constexpr size_t kMostCounted = 1U << 14;
 constexpr size_t kMostTold = 1U << 12;
+/// In one period, from all other gateways together.
+constexpr size_t kMostHeardOfTheServed = 1U << 14;
 constexpr size_t kMostInherited = 1U << 16;
 
 bool is_count(float count) {
   return count >= 0 && count < 1e9;
 }
 
-void tell_busiest(const auto& activities, google::protobuf::RepeatedPtrField<News::Activity>& told) {
-  std::vector<std::pair<std::uint64_t, Activity>> all(activities.begin(), activities.end());
-  const size_t count = std::min(all.size(), kMostTold);
-  std::ranges::nth_element(all, all.begin() + count, std::greater(),
-                           [](const auto& each) { return each.second.asked + each.second.set_aside; });
-  for (const auto& [id, activity] : std::span(all).first(count)) {
-    News::Activity& one = *told.Add();
-    one.set_id(id);
-    one.set_asked(activity.asked);
-    one.set_served(activity.served);
-    one.set_refused(activity.refused);
-    one.set_rejected(activity.rejected);
-    one.set_excused(activity.excused);
-    one.set_set_aside(activity.set_aside);
-    one.set_spared(activity.spared);
-    one.set_odd(activity.odd);
-    one.set_plain(activity.plain);
-  }
+struct Item {
+  std::uint64_t id = 0;
+  Activity activity;
+  float earlier = 0;
+
+  [[nodiscard]] float size() const { return activity.asked + activity.set_aside + earlier; }
+};
+
+bool is_simply_served(const Activity& activity) {
+  return activity.refused + activity.rejected + activity.spared + activity.odd + activity.plain == 0;
+}
+
+void keep_busiest(std::vector<Item>& items, size_t most) {
+  if (items.size() <= most) return;
+  std::ranges::nth_element(items, items.begin() + most, std::greater(), &Item::size);
+  items.resize(most);
+}
+
+void tell(const Item& item, News::Activity& one) {
+  const Activity& activity = item.activity;
+  one.set_id(item.id);
+  one.set_asked(activity.asked);
+  one.set_served(activity.served);
+  one.set_refused(activity.refused);
+  one.set_rejected(activity.rejected);
+  one.set_excused(activity.excused);
+  one.set_set_aside(activity.set_aside);
+  one.set_spared(activity.spared);
+  one.set_odd(activity.odd);
+  one.set_plain(activity.plain);
+  one.set_earlier(item.earlier);
 }
 
 Activity activity_of(const News::Activity& told) {
@@ -40,12 +55,12 @@ Activity activity_of(const News::Activity& told) {
   return std::ranges::all_of(std::bit_cast<Counts>(activity), is_count) ? activity : Activity();
 }
 
-template <class Id>
-void record_all(const google::protobuf::RepeatedPtrField<News::Activity>& told, auto& table, Instant now) {
+void record_all(const google::protobuf::RepeatedPtrField<News::Activity>& told, const auto& table,
+                auto record) {
   constexpr int kAhead = 6;
   for (int index = 0; index < told.size(); ++index) {
     if (index + kAhead < told.size()) table.prefetch(told[index + kAhead].id());
-    table.record(Id{told[index].id()}, activity_of(told[index]), now);
+    record(told[index]);
   }
 }
 
@@ -75,12 +90,33 @@ void Gossip::add_crowd(SourceId source) {
   if (crowds_.size() < kMostTold) crowds_.insert(source.value);
 }
 
-std::optional<News> Gossip::take(Instant now) {
+void Gossip::tell_sources(Sources& sources, size_t others, News& news) const {
+  std::vector<Item> told;
+  std::vector<Item> served;
+  for (const auto& [id, activity] : sources_) {
+    const float earlier = std::max(sources.untold({id}) - activity.served, 0.0F);
+    (is_simply_served(activity) ? served : told).push_back({id, activity, earlier});
+  }
+  keep_busiest(served, kMostHeardOfTheServed / std::max<size_t>(others, 1));
+  told.insert(told.end(), served.begin(), served.end());
+  keep_busiest(told, kMostTold);
+  for (const Item& item : told) {
+    tell(item, *news.add_sources());
+    sources.note_told({item.id});
+  }
+}
+
+std::optional<News> Gossip::take(Sources& sources, size_t others, Instant now) {
   if (now < next_ || sources_.empty()) return std::nullopt;
   next_ = now + kPeriod;
   News news;
-  tell_busiest(std::exchange(sources_, {}), *news.mutable_sources());
-  tell_busiest(std::exchange(traits_, {}), *news.mutable_traits());
+  tell_sources(sources, others, news);
+  std::vector<Item> traits;
+  for (const auto& [id, activity] : traits_) traits.push_back({id, activity});
+  keep_busiest(traits, kMostTold);
+  for (const Item& item : traits) tell(item, *news.add_traits());
+  sources_.clear();
+  traits_.clear();
   for (const std::uint64_t crowd : std::exchange(crowds_, {})) news.add_crowds(crowd);
   return news;
 }
@@ -97,8 +133,13 @@ bool should_inherit(double own_age_s, double other_age_s) {
 }
 
 void learn(const News& news, Histories& histories, Instant now) {
-  record_all<SourceId>(news.sources(), histories.sources, now);
-  record_all<TraitValue>(news.traits(), histories.baseline, now);
+  record_all(news.sources(), histories.sources, [&](const News::Activity& told) {
+    histories.sources.record({told.id()}, activity_of(told), now,
+                             is_count(told.earlier()) ? told.earlier() : 0);
+  });
+  record_all(news.traits(), histories.baseline, [&](const News::Activity& told) {
+    histories.baseline.record({told.id()}, activity_of(told), now);
+  });
   for (const std::uint64_t crowd : news.crowds()) histories.sources.record_crowd({crowd}, now);
   if (!should_inherit(histories.baseline.age_s(), news.usual_traits().age_s())) return;
   inherit(news.usual_sources(), histories.sources, now);

@@ -178,6 +178,7 @@ class HistoryTable {
     const auto found = std::ranges::find(set, id, &Entry::id);
     return found == set.end() ? nullptr : &*found;
   }
+  Entry* find(std::uint64_t id) { return const_cast<Entry*>(std::as_const(*this).find(id)); }
   /// A copy as it stands at `now`.
   [[nodiscard]] Entry read(std::uint64_t id, Instant now) const {
     const Entry* found = find(id);

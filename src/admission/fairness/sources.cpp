@@ -103,11 +103,12 @@ std::string_view name_of(Standing standing) {
   return kNames[static_cast<size_t>(standing)];
 }
 
-void SourceEntry::fade(float age_s, float fast, float /*past*/) {
+void SourceEntry::fade(float age_s, float fast, float past) {
   const float slow = std::exp(-age_s / static_cast<float>(kHistoryS));
   for (float* count : {&handshakes, &resets, &barred, &blocked, &eager, &ignored_recently}) *count *= fast;
   for (float* count : {&opened, &let_in, &repeats, &refused, &ignored}) *count *= slow;
   lately.fade(slow);
+  untold *= past;
   floods &= ignored >= kManyIgnored;
 }
 
@@ -196,6 +197,23 @@ void Sources::add(SourceEntry& entry, const Activity& requests) {
   if (requests.spared > 0) entry.shared_until = entry.updated + kNeighboursGap;
 }
 
+void Sources::record(SourceId id, const Activity& requests, Instant now, float earlier) {
+  SourceEntry& entry = place(id.value, now);
+  entry.history += earlier;
+  entry.arrears -= earlier;
+  entry.lately += {.asked = earlier, .served = earlier};
+  add(entry, requests);
+}
+
+float Sources::untold(SourceId id) const {
+  const SourceEntry* found = find(id.value);
+  return found != nullptr ? found->untold : 0;
+}
+
+void Sources::note_told(SourceId id) {
+  if (SourceEntry* found = find(id.value)) found->untold = 0;
+}
+
 void Sources::watch_pressure(SourceEntry& entry) const {
   const bool presses =
       waste_of(entry) > std::max(use_of(entry), kLeastWaste + kBeyondAnyPast * entry.history / span_s());
@@ -224,7 +242,9 @@ std::optional<std::uint32_t> Sources::limit_for(SourceId id, std::uint32_t pool,
 
 Sources::Finding Sources::record(SourceId id, const Usage& usage, std::uint32_t pool, Instant now) {
   SourceEntry& entry = place(id.value, now);
+  const float history = entry.history;
   add(entry, usage.requests);
+  entry.untold = std::max(entry.untold + entry.history - history, 0.0F);
   const float unforced = usage.handshakes - usage.moved;
   entry.handshakes = std::max(entry.handshakes + unforced, 0.0F);
   entry.opened = std::max(entry.opened + unforced, 0.0F);

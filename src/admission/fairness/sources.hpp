@@ -80,6 +80,7 @@ struct SourceEntry : HistoryEntry {
 
   float eagerness = 0;    ///< It rises with eager requests and falls with others, and does not fade.
   float concurrency = 0;  ///< The most connections or streams that it has had open, while it has kept asking.
+  float untold = 0;       ///< The part of its history that it earned here, and other gateways do not know.
   bool floods = false;
 
   void fade(float age_s, float fast, float past);
@@ -134,8 +135,11 @@ class Sources : public HistoryTable<SourceEntry> {
   /// Call it after record(). If refusing this source has become the sites' work, it gives the new connections
   /// a second that they should still pass.
   std::optional<std::uint32_t> limit_for(SourceId id, std::uint32_t pool, Instant now);
-  /// Its requests at another gateway.
-  void record(SourceId id, const Activity& requests, Instant now) { add(place(id.value, now), requests); }
+  /// Its requests at another gateway, and the history that it had earned there `earlier`.
+  void record(SourceId id, const Activity& requests, Instant now, float earlier = 0);
+  /// As in SourceEntry, when it was last recorded.
+  [[nodiscard]] float untold(SourceId id) const;
+  void note_told(SourceId id);
   /// Whether it holds many more connections here than it sends requests a second, as a NAT does. Its next
   /// connection is then just another newcomer's, so for a few seconds after record_crowd() it is no regular.
   [[nodiscard]] bool is_crowd(SourceId id, std::uint32_t pool, Instant now) const;

@@ -27,16 +27,22 @@ void offer_to_gateways(mesh::Mesh& mesh, const Directory& directory, Instant now
 void give_copy(mesh::Mesh& mesh, NodeId to, const Directory& directory, const v1::DirectoryMessage& message,
                Instant now) {
   const RunId id{message.subscribe().run()};
-  if (const Directory::Run* run = directory.find_run(id); message.has_subscribe() && run != nullptr)
-    send_snapshot(mesh, to, id, *run, now);
+  const Directory::Run* run = directory.find_run(id);
+  if (!message.has_subscribe() || run == nullptr) return;
+  const std::optional<Update> rest = message.subscribe().has_after()
+                                         ? make_catch_up(id, *run, message.subscribe().after(), now)
+                                         : std::nullopt;
+  rest ? send_update(mesh, to, *rest) : send_snapshot(mesh, to, id, *run, now);
 }
 
 void send_snapshot(mesh::Mesh& mesh, NodeId to, RunId id, const Directory::Run& run, Instant now) {
-  make_snapshot(id, run, now, [&](const Update& update) {
-    v1::DirectoryMessage message;
-    *message.mutable_update() = update;
-    mesh.send_message(to, mesh::Topic::directory, as_bytes(message.SerializeAsString()));
-  });
+  make_snapshot(id, run, now, [&](const Update& update) { send_update(mesh, to, update); });
+}
+
+void send_update(mesh::Mesh& mesh, NodeId to, const Update& update) {
+  v1::DirectoryMessage message;
+  *message.mutable_update() = update;
+  mesh.send_message(to, mesh::Topic::directory, as_bytes(message.SerializeAsString()));
 }
 
 }  // namespace seawall::flows

@@ -15,5 +15,6 @@ void offer_to_gateways(mesh::Mesh& mesh, const Directory& directory, Instant now
 void give_copy(mesh::Mesh& mesh, NodeId to, const Directory& directory, const v1::DirectoryMessage& message,
                Instant now);
 void send_snapshot(mesh::Mesh& mesh, NodeId to, RunId id, const Directory::Run& run, Instant now);
+void send_update(mesh::Mesh& mesh, NodeId to, const Update& update);
 
 }  // namespace seawall::flows

@@ -8,6 +8,13 @@ namespace {
 
 constexpr size_t kFetchedAhead = 8;
 
+void extend_tail(Directory::Run& run, const Update& update, Instant now) {
+  if (!run.is_whole() || update.begins_snapshot() || update.position() <= run.position)
+    return run.tail.clear();
+  run.tail.push_back({run.position, now, update.changes()});
+  while (now - run.tail.front().arrived > Directory::kTail) run.tail.pop_front();
+}
+
 }  // namespace
 
 void Directory::apply(const Update& update, Instant now) {
@@ -17,12 +24,15 @@ void Directory::apply(const Update& update, Instant now) {
   if (update.has_ended_ms_ago() && !run.ended)
     run.ended = now - std::chrono::milliseconds(update.ended_ms_ago());
   run.is_bequeathed |= update.is_bequeathed() && run.ended;
+  extend_tail(run, update, now);
   run.position = update.position();
   if (const auto& halves = update.keys().halves(); halves.size() == 4) {
     run.keys = {{{halves[0], halves[1]}, {halves[2], halves[3]}}, update.keys().signing() & 1};
   }
   // Older flows stay in force until the snapshot is whole, so a new session costs no packet.
   if (update.begins_snapshot()) run.unconfirmed = run.flows;
+  const bool any_ended =
+      std::ranges::any_of(runs_, [](const auto& one) { return one.second.ended.has_value(); });
   const std::vector<Change> changes = read_changes(update.changes());
   for (size_t index = 0, fetched = 0; index < changes.size(); ++index) {
     for (; fetched < std::min(index + kFetchedAhead, changes.size()); ++fetched) {
@@ -31,7 +41,7 @@ void Directory::apply(const Update& update, Instant now) {
     }
     const Change& change = changes[index];
     if (change.opened) {
-      open(id, run, change.flow, change.cookie);
+      open(id, run, change.flow, change.cookie, any_ended);
     } else {
       close(id, run, change.flow, change.cookie);
     }
@@ -54,7 +64,7 @@ void Directory::settle_succession(NodeId gateway) {
   }
 }
 
-void Directory::open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie) {
+void Directory::open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie, bool any_ended) {
   if (run.unconfirmed) run.unconfirmed->erase(flow);
   // A late copy of a run may still list the connections that its successor has taken over.
   const auto has_inherited = [&](const Claim& claim) {
@@ -63,9 +73,10 @@ void Directory::open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t
   if (run.ended && std::ranges::any_of(find(flow), has_inherited)) return;
   if (run.flows.set(flow, cookie)) holders_.add(flow, id);
   observer_(flow, {id, cookie}, true);
-  if (run.ended) return;
-  for (auto& [other_id, other] : runs_) {
-    if (other.ended && other.flows.erase(flow)) note_removal(flow, {other_id});
+  if (run.ended || !any_ended) return;
+  for (const Claim& claim : find(flow)) {
+    Run& other = runs_.at(claim.run);
+    if (other.ended && other.flows.erase(flow)) note_removal(flow, {claim.run});
   }
 }
 
@@ -167,6 +178,18 @@ void add_keys(Update& update, const filter::CookieKeys& keys) {
     update.mutable_keys()->add_halves(key.high);
   }
   update.mutable_keys()->set_signing(keys.signing);
+}
+
+std::optional<Update> make_catch_up(RunId id, const Directory::Run& run, std::uint64_t after, Instant now) {
+  const auto later = std::ranges::upper_bound(run.tail, after, {}, &Directory::Step::after);
+  if (later == run.tail.begin()) return std::nullopt;
+  Update update = describe_run(id, run, now);
+  add_keys(update, run.keys);
+  update.set_ends_snapshot(true);
+  // Some of the first step's changes may be known already. To repeat them in order does no harm.
+  for (auto step = std::prev(later); step != run.tail.end(); ++step)
+    update.mutable_changes()->append(step->changes);
+  return update;
 }
 
 void make_snapshot(RunId id, const Directory::Run& run, Instant now,

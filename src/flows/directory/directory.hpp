@@ -7,6 +7,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -47,6 +48,16 @@ class Directory {
   /// And for the snapshot of a run that comes unannounced, in case we have missed a hand-over.
   static constexpr Duration kDoubt = 2s;
 
+  /// A run keeps its updates of this long before the last, for copies that are a little behind.
+  static constexpr Duration kTail = 3s;
+
+  /// An update, which led on from the position `after`.
+  struct Step {
+    std::uint64_t after = 0;
+    Instant arrived;
+    std::string changes;
+  };
+
   struct Run {
     NodeId gateway;
     FlowCookies flows;
@@ -59,7 +70,10 @@ class Directory {
     std::optional<Instant> ended;
     std::optional<FlowCookies>
         unconfirmed;  ///< While a snapshot arrives: older flows that it has yet to repeat.
+    std::deque<Step> tail;
 
+    /// Its flows are just those of its position.
+    [[nodiscard]] bool is_whole() const { return complete && !unconfirmed; }
     [[nodiscard]] bool is_handing_over() const { return is_bequeathed || may_be_bequeathed; }
   };
 
@@ -84,7 +98,8 @@ class Directory {
   [[nodiscard]] size_t size() const;
 
  private:
-  void open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie);
+  /// `any_ended` says whether any run has.
+  void open(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie, bool any_ended);
   void close(RunId id, Run& run, const packet::Flow& flow, std::uint32_t cookie);
   /// Its next run has listed all that it inherits.
   void settle_succession(NodeId gateway);
@@ -99,6 +114,8 @@ class Directory {
 /// An update that says whose it is, and has no changes.
 Update describe_run(RunId id, const Directory::Run& run, Instant now);
 void add_keys(Update& update, const filter::CookieKeys& keys);
+/// What a whole copy at the position `after` lacks, unless the run's tail is too short.
+std::optional<Update> make_catch_up(RunId id, const Directory::Run& run, std::uint64_t after, Instant now);
 /// Cuts a run into updates of about a megabyte.
 void make_snapshot(RunId id, const Directory::Run& run, Instant now,
                    const std::function<void(const Update&)>& emit);

@@ -10,6 +10,8 @@ namespace {
 /// Snapshots take turns above this, so that sixty sites starting together do not queue sixty copies.
 constexpr size_t kMostBacklogBytes = size_t{64} << 20;
 constexpr size_t kMostRequestsOfOnePeer = 64;
+/// A keeper with more has yet to get its snapshot, or has fallen silent.
+constexpr size_t kMostKeepersBacklogBytes = size_t{32} << 10;
 
 }  // namespace
 
@@ -23,27 +25,58 @@ void Publisher::close(const packet::Flow& flow, std::uint32_t cookie) {
 }
 
 void Publisher::flush() {
-  if (!pending_.empty()) publish(false);
+  if (!pending_.empty()) publish(choose_keeper());
+}
+
+void Publisher::spread() {
+  if (!owes_spread()) return;
+  spread_position_ = own_.position;
+  v1::DirectoryMessage message;
+  *message.mutable_update() = make_update(std::exchange(unspread_, {}));
+  broadcast(message, keeper_);
+}
+
+std::optional<NodeId> Publisher::choose_keeper() const {
+  if (own_.ended) return std::nullopt;
+  const auto found = std::ranges::find_if(candidates_, [this](NodeId id) {
+    return subscribers_.contains(id) && is_reachable(mesh_, id) &&
+           mesh_.backlog_bytes(id, mesh::Topic::directory) < kMostKeepersBacklogBytes;
+  });
+  return found == candidates_.end() ? std::nullopt : std::optional(*found);
+}
+
+Update Publisher::make_update(std::string changes) const {
+  Update update = describe_run(id(), own_, own_.ended.value_or(Instant()));
+  update.set_changes(std::move(changes));
+  return update;
 }
 
 void Publisher::retire(Instant now, bool has_successor) {
+  spread();
   own_.is_bequeathed = has_successor;
   own_.ended = now;
-  publish(false);
+  publish(std::nullopt);
 }
 
 void Publisher::set_keys(const filter::CookieKeys& keys) {
   own_.keys = keys;
-  publish(true);
+  publish(std::nullopt, true);
 }
 
-void Publisher::publish(bool with_keys) {
+void Publisher::publish(std::optional<NodeId> keeper, bool with_keys) {
+  if (keeper != keeper_) spread();
+  keeper_ = keeper;
   ++own_.position;
   v1::DirectoryMessage message;
-  Update& update = *message.mutable_update() = describe_run(id(), own_, own_.ended.value_or(Instant()));
-  update.set_changes(std::exchange(pending_, {}));
+  Update& update = *message.mutable_update() = make_update(std::exchange(pending_, {}));
   if (with_keys) add_keys(update, own_.keys);
-  broadcast(message);
+  if (keeper) {
+    unspread_ += update.changes();
+    send_update(mesh_, *keeper, update);
+  } else {
+    spread_position_ = own_.position;
+    broadcast(message);
+  }
   if (on_update_) on_update_(update);
 }
 
@@ -56,7 +89,7 @@ void Publisher::handle(const mesh::Peer& from, const v1::DirectoryMessage& messa
   if (!message.has_subscribe()) return;
   if (std::cmp_greater(std::ranges::count(requests_, from.id, &Request::from), kMostRequestsOfOnePeer))
     return;
-  requests_.push_back({from.id, RunId{message.subscribe().run()}});
+  requests_.push_back({from.id, message});
   serve_requests(now);
 }
 
@@ -81,18 +114,21 @@ void Publisher::serve_requests(Instant now) {
 }
 
 void Publisher::serve(const Request& request, Instant now) {
-  if (request.run == mesh_.run()) {
+  if (request.message.subscribe().run() == id().value) {
     flush();
+    spread();
     send_snapshot(mesh_, request.from, id(), own_, now);
     subscribers_.insert(request.from);
-  } else if (const Directory::Run* run = others_.find_run(request.run)) {
-    send_snapshot(mesh_, request.from, request.run, *run, now);
+  } else {
+    give_copy(mesh_, request.from, others_, request.message, now);
   }
 }
 
-void Publisher::broadcast(const v1::DirectoryMessage& message) {
+void Publisher::broadcast(const v1::DirectoryMessage& message, std::optional<NodeId> but) {
   const std::string payload = message.SerializeAsString();
-  for (const NodeId id : subscribers_) mesh_.send_message(id, mesh::Topic::directory, as_bytes(payload));
+  for (const NodeId id : subscribers_) {
+    if (id != but) mesh_.send_message(id, mesh::Topic::directory, as_bytes(payload));
+  }
 }
 
 }  // namespace seawall::flows

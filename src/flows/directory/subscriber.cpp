@@ -16,7 +16,7 @@ void Subscriber::handle_session(const mesh::Peer& peer, Instant now) {
                 [&](const auto& entry) { return entry.second == peer.id || entry.first == peer.run; });
   if (peer.role != config::Role::gateway) return;
   directory_.begin_session(peer.id, peer.run, now);
-  subscribe(peer.id, peer.run);
+  subscribe(peer.id, peer.run, nullptr);
 }
 
 void Subscriber::handle(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now) {
@@ -28,7 +28,7 @@ void Subscriber::handle(const mesh::Peer& from, const v1::DirectoryMessage& mess
     const auto [source, is_new] = copy_sources_.try_emplace(run, from.id);
     if (!is_new && is_reachable(mesh_, source->second)) continue;
     source->second = from.id;
-    subscribe(from.id, run);
+    subscribe(from.id, run, known);
   }
   if (!message.has_update()) return;
   const Update& update = message.update();
@@ -67,9 +67,10 @@ void Subscriber::tick(Instant now) {
   directory_.forget(is_long_gone, kMostForgottenAtOnce, true);
 }
 
-void Subscriber::subscribe(NodeId holder, RunId run) {
+void Subscriber::subscribe(NodeId holder, RunId run, const Directory::Run* known) {
   v1::DirectoryMessage message;
   message.mutable_subscribe()->set_run(run.value);
+  if (known != nullptr && known->is_whole()) message.mutable_subscribe()->set_after(known->position);
   mesh_.send_message(holder, mesh::Topic::directory, as_bytes(message.SerializeAsString()));
 }
 

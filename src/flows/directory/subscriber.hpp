@@ -22,7 +22,8 @@ class Subscriber {
 
  private:
   void take_copy(NodeId holder, const Update& update, Instant now);
-  void subscribe(NodeId holder, RunId run);
+  /// `known` is our copy so far, if the holder may build on it.
+  void subscribe(NodeId holder, RunId run, const Directory::Run* known);
   [[nodiscard]] bool is_running(RunId run) const;
 
   mesh::Mesh& mesh_;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/random.hpp"
 #include "flows/directory/changes.hpp"
 #include "flows/gateway/closed_flows.hpp"
 
@@ -67,10 +68,22 @@ void GatewayLogic::tick(Instant now) {
   }
   if (now - last_beacon_ >= kBeaconPeriod) send_beacons(now);
   shards_.make_room(ClosedFlows::excess(living_flows(), config_.filter.flows));
+  publisher_.set_keepers(possible_keepers());
   shards_.publish();
   publisher_.tick(now);
   subscriber_.tick(now);
   witness_.tick();
+}
+
+// Those of other origins, which do not lose power with this one, in an order of its own.
+std::vector<NodeId> GatewayLogic::possible_keepers() const {
+  std::vector<NodeId> keepers;
+  for (const config::Origin& origin : config_.origins) {
+    if (std::ranges::count(origin.gateways, mesh_.self(), &config::Gateway::id) > 0) continue;
+    for (const config::Gateway& gateway : origin.gateways) keepers.push_back(gateway.id);
+  }
+  std::ranges::sort(keepers, {}, [this](NodeId id) { return Random(mesh_.self().value ^ id.value)(); });
+  return keepers;
 }
 
 // The flows of gateways that are gone have room of their own at the sites.
@@ -122,6 +135,7 @@ std::string GatewayLogic::beacon() {
 void GatewayLogic::send_beacons(Instant now) {
   last_beacon_ = now;
   published_room_ = room_;
+  publisher_.spread();  // a site that is behind a beacon's position resets no unknown client
   const std::string payload = beacon();
   for (const mesh::Peer& site : mesh_.peers(config::Role::site)) {
     mesh_.send_datagram(site.id, mesh::Topic::gateways, as_bytes(payload));

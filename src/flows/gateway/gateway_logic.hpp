@@ -30,6 +30,7 @@ class GatewayLogic {
   void inherit(RunId predecessor, std::string_view flows);
 
  private:
+  [[nodiscard]] std::vector<NodeId> possible_keepers() const;
   [[nodiscard]] size_t living_flows() const;
   [[nodiscard]] std::string beacon();
   void send_beacons(Instant now);
