@@ -459,9 +459,12 @@ void Supervisor::offer_detours(Allowance::Service& terms, const std::map<size_t,
       }
     }
   }
-  const double for_lulls = terms.excess_from == 0 ? 3 * std::sqrt(home) : 0;
+  const double by_chance = 3 * std::sqrt(home);
+  const double for_lulls = terms.excess_from == 0 ? by_chance : 0;
+  // What it sends already needs no new room, unless it takes more guests in return than chance explains.
+  const double sent_away = detours_.value - std::clamp(guests_.value - by_chance, 0.0, detours_.value);
   terms.most_detours_per_s = kRoomInABurst * room * home / std::max(origins.at(origin_).home, 1.0) +
-                             (steady > 0 ? steady + std::sqrt(home) : detours_.value + for_lulls);
+                             (steady > 0 ? steady + std::sqrt(home) : sent_away + for_lulls);
 }
 
 // A lender keeps enough to be no more loaded than its origin as a whole, and what it can spare goes to its

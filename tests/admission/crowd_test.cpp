@@ -108,6 +108,33 @@ TEST(UnevenOrigins, ABurstAtOneIsServedWhileTheOthersHaveRoom) {
   }
 }
 
+// Every origin is a little short, by an amount that comes and goes. A detour then only trades places.
+TEST(EvenOrigins, AtTheEdgeOfTheirCapsDoNotSwapRequests) {
+  for (int seed = 1; seed <= 2; ++seed) {
+    Crowd crowd(scenario_of(seed, "origins = { gateways = 3 }\nclients = { connections = 1000000 }"),
+                {.scale = 40, .shards = 2, .detours = true, .rush = 8000});
+    Origins& mesh = crowd.origins;
+    mesh.says_continue = false;
+    mesh.claim_time = 120ms;
+    mesh.service_time = [&](const Request&) {
+      const double swing = 0.5 * std::sin(4 * to_seconds(mesh.time.now().time_since_epoch()));
+      return from_seconds(0.26 * (1 + swing) * mesh.random.uniform(0.5, 1.5));
+    };
+    const auto detours = [&] {
+      double sum = 0;
+      for (const auto& gateway : mesh.gateways)
+        sum += gateway->memory.counts->counters[0].detoured + gateway->memory.counts->counters[1].detoured;
+      return sum;
+    };
+    crowd.run_for(8s);
+    const double detours_before = detours();
+    const double granted_before = crowd.clean->granted;
+    crowd.run_for(12s);
+    EXPECT_GT(crowd.clean->refused, 0) << seed;
+    EXPECT_LT(detours() - detours_before, 0.1 * (crowd.clean->granted - granted_before)) << seed;
+  }
+}
+
 TEST(ExcessDemand, ADrainingGatewaysShareIsUsedByItsSibling) {
   for (int seed = 1; seed <= 4; ++seed) {
     Crowd crowd(scenario_of(seed, "clients = { rps = 800000, connections = 900000 }"),
