@@ -194,9 +194,13 @@ std::string hidden(std::string_view text) {
 
 void compare_requests(const Answer& direct, const Answer& relayed, const std::string& id) {
   EXPECT_EQ(relayed.head.method + relayed.head.target, direct.head.method + direct.head.target);
+  Fields expected = without(end_to_end(direct), {"X-Forwarded-For", "CF-Connecting-IP"});
+  for (Field& field : expected) {
+    if (field.is("Accept-Encoding") && field.value != "zstd") field.value = "gzip, deflate, identity";
+  }
   EXPECT_EQ(
       written(end_to_end(relayed)),
-      written(without(end_to_end(direct), {"X-Forwarded-For", "CF-Connecting-IP"})) +
+      written(expected) +
           "Via: 1.1 seawall\nX-Forwarded-For: 198.51.100.7\nX-Forwarded-Proto: http\nSeawall-Request-Id: " +
           id + "\n");
   EXPECT_TRUE(relayed.body == direct.body);

@@ -202,7 +202,7 @@ TEST_F(Http2Applications, OneThatNoConnectionTakesIsRefusedAsNotRun) {
 }
 
 /// Lets a test act between any two steps of a transport.
-class HeldRequests : public testing::Test {
+class Http2Steps : public testing::Test {
  protected:
   void SetUp() override {
     std::array<int, 2> ends{};
@@ -212,19 +212,89 @@ class HeldRequests : public testing::Test {
     say(frame(NGHTTP2_SETTINGS, 0, 0));
     ASSERT_TRUE(stream->is_quiet());
     ASSERT_THAT(heard(), testing::StartsWith(NGHTTP2_CLIENT_MAGIC));
-    stream->hold_request();
-    ASSERT_EQ(stream->try_send(unsent), Io::blocked);
-    const std::string header = heard();
-    ASSERT_EQ(header.size(), 9);
-    ASSERT_EQ(header[3], NGHTTP2_HEADERS);
   }
 
   void say(const std::string& frames) const { ::send(server.get(), frames.data(), frames.size(), 0); }
 
   [[nodiscard]] std::string heard() const {
-    std::string bytes(4096, 0);
+    std::string bytes(100'000, 0);
     bytes.resize(std::max<ssize_t>(recv(server.get(), bytes.data(), bytes.size(), 0), 0));
     return bytes;
+  }
+
+  void write(std::string_view bytes) { ASSERT_EQ(stream->try_send(bytes), Io::done); }
+
+  /// Once the server has said that, and the answer has been read.
+  bool takes_another_after(const std::string& frames) {
+    say(frames);
+    stream->receive_all();
+    return stream->is_quiet();
+  }
+
+  const std::string ok =
+      frame(NGHTTP2_HEADERS, NGHTTP2_FLAG_END_HEADERS | NGHTTP2_FLAG_END_STREAM, 1, "\x88");
+  const std::string ack = frame(NGHTTP2_PING, NGHTTP2_FLAG_ACK, 0, std::string("\1\0\0\0\0\0\0\0", 8));
+  proxy::Poller poller;
+  UniqueFd server;
+  std::optional<proxy::Stream> stream;
+};
+
+constexpr std::string_view kCall =
+    "POST / HTTP/1.1\r\nHost: a\r\nContent-Type: application/grpc\r\nContent-Length: 1\r\n\r\n1";
+constexpr std::string_view kChunks = "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
+
+TEST_F(Http2Steps, ACallThatWasAnsweredBehindItsPingLeavesItsConnectionUsable) {
+  write(kCall);
+  EXPECT_TRUE(takes_another_after(ack + ok));
+}
+
+TEST_F(Http2Steps, NoRequestFollowsACallWhosePingMayCountAgainstTheConnection) {
+  write(kCall);
+  EXPECT_FALSE(takes_another_after(ok + ack));
+}
+
+TEST_F(Http2Steps, OnlyServersOfGrpcCountPings) {
+  write(kPayment);
+  EXPECT_TRUE(takes_another_after(ok + ack));
+}
+
+TEST_F(Http2Steps, NoRequestFollowsABodyThatLeftTheWindowClosed) {
+  write("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 65535\r\n\r\n" + std::string(65'535, 'b'));
+  EXPECT_FALSE(takes_another_after(ack + ok));
+}
+
+TEST_F(Http2Steps, ShortChunksAreGatheredUntilTheyFillAFrameOrEnd) {
+  const std::string row(100, 'r');
+  write(kChunks);
+  std::ignore = heard();
+  write("64\r\n" + row + "\r\n");
+  EXPECT_EQ(heard(), "");
+  write("64\r\n" + row + "\r\n");
+  EXPECT_EQ(heard(), frame(NGHTTP2_DATA, 0, 1, row + row));
+  write("1\r\na\r\n");
+  write("0\r\n\r\n");
+  EXPECT_THAT(heard(), testing::StartsWith(frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, "a")));
+}
+
+TEST_F(Http2Steps, NothingIsGatheredOnceTheAnswerHasBegun) {
+  write(std::string(kChunks) + "1\r\na\r\n");
+  std::ignore = heard();
+  say(frame(NGHTTP2_HEADERS, NGHTTP2_FLAG_END_HEADERS, 1, "\x88"));
+  stream->receive_all();
+  EXPECT_EQ(heard(), frame(NGHTTP2_DATA, 0, 1, "a"));
+  write("1\r\nb\r\n");
+  EXPECT_EQ(heard(), frame(NGHTTP2_DATA, 0, 1, "b"));
+}
+
+class HeldRequests : public Http2Steps {
+ protected:
+  void SetUp() override {
+    ASSERT_NO_FATAL_FAILURE(Http2Steps::SetUp());
+    stream->hold_request();
+    ASSERT_EQ(stream->try_send(unsent), Io::blocked);
+    const std::string header = heard();
+    ASSERT_EQ(header.size(), 9);
+    ASSERT_EQ(header[3], NGHTTP2_HEADERS);
   }
 
   void expect_refusal() {
@@ -236,9 +306,6 @@ class HeldRequests : public testing::Test {
     EXPECT_EQ(heard(), "");
   }
 
-  proxy::Poller poller;
-  UniqueFd server;
-  std::optional<proxy::Stream> stream;
   std::string_view unsent = kPayment;
 };
 
@@ -267,6 +334,7 @@ TEST_F(Http2Applications, ASuccessNeedsItsBodyUnlessItsServerSaysThatItWantsNoMo
                                                      {"202", NGHTTP2_NO_ERROR, 200'000, 502},
                                                      {"200", NGHTTP2_CANCEL, 200'000, 200},
                                                      {"200", NGHTTP2_CANCEL, 300'000, 502},
+                                                     {"200", NGHTTP2_INTERNAL_ERROR, 200'000, 502},
                                                      {"200", NGHTTP2_INTERNAL_ERROR, 300'000, 502}}) {
     const std::string upload = fmt::format("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: {}\r\n\r\n{}", size,
                                            std::string(size, 'b'));
@@ -278,6 +346,15 @@ TEST_F(Http2Applications, ASuccessNeedsItsBodyUnlessItsServerSaysThatItWantsNoMo
     });
     EXPECT_EQ(rig.connect().ask(upload).value().head.status, expected) << status << " " << code;
   }
+}
+
+TEST_F(Http2Applications, ASuccessIsNotStoredIfItsServerFailsBeforeItHasReadTheRequest) {
+  serve(
+      [](Script& script) { script.send(script.paid() + script.reset(NGHTTP2_INTERNAL_ERROR) + script.ack); });
+  const std::string keyed =
+      "POST / HTTP/1.1\r\nHost: a\r\nIdempotency-Key: k\r\nContent-Length: 3\r\n\r\npay";
+  EXPECT_EQ(rig.connect().ask(keyed).value().head.status, 502);
+  EXPECT_EQ(rig.await_reports(1).at(0).outcome, Outcome::lost);
 }
 
 TEST_F(Http2Applications, AnAnswerToAHeadWhoseBodyFoundNoWindowIsStored) {
@@ -354,6 +431,19 @@ TEST_F(Http2Applications, TrailersSurviveAStatedLength) {
   const proxy::Answer answer = rig.connect().ask(kPayment).value();
   ASSERT_EQ(answer.trailers.size(), 1);
   EXPECT_EQ(answer.trailers[0].value, "7");
+}
+
+TEST_F(Http2Applications, ARestartMayCutACallWithoutAKeyThatHasLongHadNoMetadata) {
+  rig.set_up(setup_for(application, 600));
+  serve([](Script& script) { script.send(script.ack); });
+  const auto work = [this] {
+    return rig.with_server(
+        [](proxy::Server& proxy) { return proxy.unsettled_work([](auto) { return true; }).kind; });
+  };
+  Peer subscriber = rig.connect();
+  subscriber.send(kCall);
+  ASSERT_TRUE(eventually([this] { return requests == 1; }));
+  EXPECT_TRUE(eventually([&] { return work() == proxy::Work::Kind::transfer; }));
 }
 
 TEST_F(Http2Applications, AServerOfHttp1GetsNoRequest) {

@@ -192,6 +192,7 @@ TEST_P(Relays, CurlReadsAStreamThatWasChangedOnTheWay) {
     Listener door;
     Process curl(
         {{"curl", "--silent", "--insecure", "--compressed", "--no-buffer", "--noproxy", "*", "--output", body,
+          "--header", fmt::format("Accept-Encoding: {}", coding),
           fmt::format("http{}://{}{}", GetParam() ? "s" : "", door.endpoint().to_string(), body.string())}});
     rig.adopt(door.accept());
     EXPECT_EQ(curl.wait(), 0) << coding;

@@ -12,7 +12,7 @@
 A detour's home also waits until its host has finished the pipe, which a host of 0.5.0 does only after its upload. Order follows from that.
 
 **Exceptions.** A gRPC client may wait for the status before it ends its side. And an HTTP/2 server can say with `NO_ERROR` that it wants no more, which is believed unless it answered 202.
-`Connection: close` is no such word for an upload, since a server that says it can crash while it reads. For a body of up to 256 KiB it counts, again unless the status is 202. So does any reset of its stream, since HAProxy does not say `NO_ERROR`.
+`Connection: close` is no such word for an upload, since a server that says it can crash while it reads. For a body of up to 256 KiB it counts, again unless the status is 202. So does `CANCEL` of its stream, since HAProxy does not say `NO_ERROR`. [An error does not](success-before-a-failing-reset.md).
 Without that, [a handler that needs no body](unread-body-loses-its-answer.md) lost its answer again. A crash just then goes unseen, as it does once such a body lies in the server's socket.
 
 **Cost.** An early success comes only with the upload's end. A server that answers 200 and closes on an upload that is still on its way now causes 502, even if it did not need that body.

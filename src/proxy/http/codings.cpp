@@ -63,13 +63,19 @@ void forget_exact_body(std::vector<Field>& fields) {
   }
 }
 
+bool accepts_large_coding(const Head& request) {
+  return accepts_coding(request, "br") || accepts_coding(request, "zstd");
+}
+
 void withdraw_large_codings(Head& request) {
-  if (!accepts_coding(request, "br") && !accepts_coding(request, "zstd")) return;
   std::string kept;
   for (const char* coding : {"gzip", "deflate"}) {
     if (accepts_coding(request, coding)) kept.append(coding).append(", ");
   }
-  request.set("Accept-Encoding", kept + "identity");
+  kept += "identity";
+  for (Field& field : request.fields) {
+    if (field.is("Accept-Encoding")) field.value = kept;
+  }
 }
 
 }  // namespace seawall::proxy

@@ -18,7 +18,8 @@ bool accepts_coding(const Head& request, std::string_view coding);
 
 /// Removes digests of the body, and makes its ETag weak.
 void forget_exact_body(std::vector<Field>& fields);
-/// Asks for no coding whose window takes megabytes.
+/// One whose window takes megabytes.
+bool accepts_large_coding(const Head& request);
 void withdraw_large_codings(Head& request);
 
 }  // namespace seawall::proxy

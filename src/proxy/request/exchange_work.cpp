@@ -22,9 +22,11 @@ Work Exchange::work(Instant begun_before) {
   if (reply_.websocket != nullptr) return reply_.websocket->work();
   if (holds_claim() && !request_.is_whole()) return {claimed_upload, key_};
   if (holds_claim()) return {reply_.is_blocked() ? claimed_transfer : outcome, key_};
+  const bool is_young = Clock::now() - request_.began() < kLongestCall;
+  // A subscription has no metadata until its first event.
   if (asked_ != Instant() && phase() == Phase::waiting && !is_safe_method(request_.head().method))
-    return {outcome};
-  if (reply_.is_blocked() || (is_call_ && Clock::now() - request_.began() < kLongestCall)) return {transfer};
+    return {is_call_ && !keyed_ && !is_young ? transfer : outcome};
+  if (reply_.is_blocked() || (is_call_ && is_young)) return {transfer};
   if (request_.is_stream() && !request_.is_whole()) return {};
   return {keyed_ || phase() != Phase::streaming || !reply_.is_endless() ? transfer : none};
 }

@@ -27,7 +27,10 @@ constexpr Duration kBriefHold = 100ms;
 IncomingRequest& searchable(IncomingRequest& request, Context& context, const Service& service) {
   if (!service.hider.is_on()) return request;
   if (asks_for_websocket(request.head())) request.head().remove("Sec-WebSocket-Extensions");
-  if (DecoderMemory::is_short(context, request.address())) withdraw_large_codings(request.head());
+  // Memory that is free now may be gone once the answers to many such requests have begun.
+  if (accepts_large_coding(request.head()) &&
+      (accepts_coding(request.head(), "gzip") || DecoderMemory::is_short(context, request.address())))
+    withdraw_large_codings(request.head());
   return request;
 }
 

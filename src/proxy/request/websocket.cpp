@@ -9,6 +9,8 @@ namespace seawall::proxy {
 
 /// A hand-over waits no longer for the next part of a message.
 constexpr Duration kBriefPause = 500ms;
+/// A gateway that stops waits so long for a moment at which it has passed on all that either end has sent.
+constexpr Duration kTimeToCatchUp = 5s;
 
 WebSocket::WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& reply, Stream& application,
                      const Endpoint& application_address, const Hider& hider, const Viewer& viewer,
@@ -40,7 +42,11 @@ bool WebSocket::is_between_messages() const {
 
 Work WebSocket::work() const {
   using enum Work::Kind;
-  return {is_ending_ ? transfer : reply_.is_blocked() ? backlog : none};
+  if (is_ending_) return {has_cut_client_ ? outcome : transfer};
+  const bool is_application_behind =
+      context_.conditions.draining() && !is_held() &&
+      (!client_.input.empty() || application_.unacknowledged_bytes() > kReadBytes);
+  return {reply_.is_blocked() || is_application_behind ? backlog : none};
 }
 
 ClientConnection::Rest WebSocket::rest(const bool& is_held) {
@@ -73,9 +79,19 @@ Task<Ending> WebSocket::carry() {
   reply_.while_blocked = [&] { return upstream.run() > 0; };
   const Ending ending = co_await pass_frames(upstream);
   is_ending_ = true;
-  if (ending == Ending::broken) co_await deliver_rest(upstream);
+  if (ending == Ending::idle && context_.conditions.closing() && upstream.owes_bytes()) cut_client();
+  if (ending == Ending::broken || has_cut_client_) co_await deliver_rest(upstream);
   if (ending == Ending::answer_cut) co_await client_.await_delivery(kClientPatience);
   co_return ending;
+}
+
+// Only a reset ends the acknowledgements, and it discards what has not been read.
+void WebSocket::cut_client() {
+  client_.receive_all();
+  const std::string acknowledged(client_.input.view());
+  client_.abort();
+  client_.input.append(acknowledged);
+  has_cut_client_ = true;
 }
 
 Task<> WebSocket::deliver_rest(Pump& upstream) {
@@ -83,6 +99,9 @@ Task<> WebSocket::deliver_rest(Pump& upstream) {
   while (true) {
     const Instant now = Clock::now();
     if (upstream.run() > 0) idle_.note_movement(now);
+    // An application that cannot write may stop reading.
+    while (!application_.must_give_way() && application_.try_receive() == Io::done)
+      application_.input.consume(application_.input.view().size());
     idle_.look(now, client_, application_);
     if (!upstream.owes_bytes() || now - idle_.last_moved() >= kClientPatience) co_return;
     co_await fiber_.wait(now);  // acknowledgements raise no event
@@ -132,12 +151,18 @@ Task<Ending> WebSocket::pass_frames(Pump& upstream) {
       idle_.look(now, client_, application_);
       // If the application takes no more, its last frames may still be there.
       if (upstream.state() == Pump::State::sender_failed) co_return Ending::broken;
-      if (context_.conditions.closing() || now >= idle_deadline()) co_return Ending::idle;
+      const bool is_closing = context_.conditions.closing();
+      if (is_closing) close_by_ = std::min(close_by_, now + kTimeToCatchUp);
+      if (now >= std::min(close_by_, idle_deadline())) co_return Ending::idle;
       const bool rests = was_between_messages && is_held();
       const Io result = rests || application_.must_give_way() ? Io::blocked : application_.try_receive();
       if (result == Io::done) break;
       if (result != Io::blocked) co_return result == Io::closed ? Ending::finished : Ending::answer_cut;
-      co_await fiber_.wait(now + 1s);
+      if (is_closing && !upstream.owes_bytes()) {
+        if (rests || application_.is_quiet()) co_return Ending::idle;
+        if (!application_.input.empty()) break;
+      }
+      co_await fiber_.wait(is_closing ? now : now + 1s);  // acknowledgements raise no event
     }
     awaits_input_ = false;
     last_read_ = Clock::now();

@@ -32,6 +32,7 @@ class WebSocket {
 
  private:
   Task<Ending> pass_frames(Pump& upstream);
+  void cut_client();
   Task<> deliver_rest(Pump& upstream);
   [[nodiscard]] bool is_between_messages() const;
   [[nodiscard]] bool is_held() const { return is_held_ != nullptr && *is_held_; }
@@ -50,7 +51,9 @@ class WebSocket {
   FrameMasker masker_;
   bool is_searched_;
   bool awaits_input_ = false;
-  bool is_ending_ = false;  // one end has failed, and the other is being given what that one had sent
+  bool is_ending_ = false;       // one end has failed, and the other is being given what that one had sent
+  bool has_cut_client_ = false;  // for a stop, which must wait until the application has what it had sent
+  Instant close_by_ = Fiber::kNever;
   const bool* is_held_ = nullptr;
   Instant last_read_;
   IdleClock idle_;

@@ -311,8 +311,17 @@ void Call::parse() {
 }
 
 Io Call::try_read() {
-  if (application_.must_give_way()) return Io::blocked;
-  const Io result = application_.try_receive();
+  return application_.must_give_way() ? Io::blocked : on_read(application_.try_receive());
+}
+
+// After a pause of this process, its deadlines expire before all of its events have been delivered.
+Io Call::take_last_look() {
+  const bool moved = upload();
+  if (application_.is_quiet()) return moved ? Io::done : Io::blocked;
+  return on_read(application_.input.empty() ? application_.try_receive() : Io::done);
+}
+
+Io Call::on_read(Io result) {
   if (result == Io::done && std::exchange(would_be_orphaned_, false)) application_.reset_on_close(true);
   if (result == Io::done) parse();
   if (result == Io::blocked) report_placed();
@@ -351,8 +360,10 @@ Task<std::optional<Trouble>> Call::read_head() {
   if (answer_.done()) {
     answer_ = Parser::for_answer(request_.head().method, sender_of(application_));
     if (application_.input.empty()) application_.acknowledge_now();
-    parse();
-    on_silence = nullptr;
+    // It has been read, but its connection must still show its handler after this process's death.
+    on_silence = [] {};
+    if (pipe_ != nullptr || application_.translates_to_http2()) on_silence = nullptr;
+    parse();  // which may give the connection back
   }
   const Instant began = Clock::now();
   const Instant silent_at = began + kNotableSilence;
@@ -380,6 +391,10 @@ Task<std::optional<Trouble>> Call::read_head() {
     } else if (next_count_ < give_up) {
       co_await fiber_.wait(next_count_);
     } else if (!co_await fiber_.wait(give_up)) {
+      if (const Io last = take_last_look(); last != Io::blocked || client_trouble_) {
+        if (last == Io::done) moved = Clock::now();
+        continue;
+      }
       upload_was_cut_ = awaits_client();
       co_return upload_was_cut_ ? Trouble{Refusal::too_slow, Ending::stalled}
                                 : Trouble{Refusal::application_timeout};
@@ -419,6 +434,7 @@ Task<Io> Call::read_more(Instant until, Duration patience, bool for_client) {
     const Instant next_look = std::min(next_count_, watch_host_from(began + kPauseBeforeProbes, patience));
     const Instant end = std::min(until, give_up);
     if (co_await fiber_.wait(std::min(end, next_look)) || next_look < end) continue;
+    if (const Io last = take_last_look(); last != Io::blocked) co_return last;
     if (until < give_up) co_return Io::blocked;
     upload_was_cut_ |= awaits_client();
     co_return Io::failed;
@@ -442,10 +458,7 @@ bool Call::owes_body() {
 // it, since a crash would then have gone unseen too. A 202 promises to work on the body later.
 bool Call::does_without_body() {
   if (final_status_ == 202) return false;
-  if (application_.translates_to_http2()) {
-    const bool was_stream_reset = application_.was_ended_by_peer() && !application_.is_closing();
-    return application_.wants_no_more() || (!request_.is_long() && was_stream_reset);
-  }
+  if (application_.translates_to_http2()) return application_.wants_no_more();
   const bool has_closed = !(is_uploading_ || sent_whole_) || application_.was_reset();
   return !request_.is_long() && !answer_.keeps_alive() && has_closed;
 }

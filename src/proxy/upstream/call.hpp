@@ -113,6 +113,9 @@ class Call {
   void on_final_head();
   void choose_ending();
   Io try_read();
+  Io on_read(Io result);
+  /// Before it gives up. `done` if anything has moved in either direction.
+  Io take_last_look();
   void parse();
 
   Context& context_;

@@ -9,6 +9,7 @@
 #include "proxy/h2/frames.hpp"
 #include "proxy/http/request.hpp"
 #include "proxy/io/socket_transport.hpp"
+#include "proxy/request/incoming_request.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -20,6 +21,10 @@ constexpr size_t kMostTextBytes = size_t{8} * kWindowBytes;
 constexpr size_t kBytesPerWrite = size_t{64} << 10;
 /// Enough to get past a whole window.
 constexpr int kMostReadsForEvent = 32;
+/// Tomcat never opens its window again for a body that it has left unread. Others do once half is used.
+constexpr std::int32_t kLeastWindowForReuse = 16 << 10;
+/// Tomcat takes a run of frames of under about 50 bytes for a flood.
+constexpr size_t kLeastDataBytes = 128;
 
 using PingData = std::array<std::uint8_t, 8>;
 
@@ -78,7 +83,7 @@ void Http2Transport::on_frame_sent(const nghttp2_frame& frame) {
 void Http2Transport::on_close(std::int32_t stream, std::uint32_t /*error*/) {
   if (stream != stream_.id) return;
   stream_.is_closed = true;
-  stream_.is_cut = !stream_.is_sent || !stream_.answer.has_ended();
+  stream_.is_cut |= !stream_.is_sent || !stream_.answer.has_ended();
 }
 
 void Http2Transport::on_frame(const nghttp2_frame& frame) {
@@ -96,19 +101,30 @@ void Http2Transport::on_frame(const nghttp2_frame& frame) {
       stream_.was_reset_by_peer |= frame.goaway.last_stream_id < stream_.id && !stream_.is_closed;
       break;
     case NGHTTP2_RST_STREAM:
-      stream_.was_reset_by_peer |= is_ours;
-      stream_.wants_no_more |=
-          is_ours && frame.rst_stream.error_code == NGHTTP2_NO_ERROR && stream_.answer.has_ended();
+      if (is_ours) on_reset(frame.rst_stream.error_code);
       break;
     case NGHTTP2_HEADERS:
       if (is_ours) stream_.answer.end_block(ends_stream, text_.for_appending());
+      if (is_ours && !stream_.request.body().empty()) nghttp2_session_resume_data(session_.get(), stream_.id);
       [[fallthrough]];
     case NGHTTP2_DATA:
+      if (is_ours) stream_.has_spoken_behind_ping = stream_.is_confirmed;
       if (is_ours && ends_stream) stream_.answer.end(text_.for_appending());
       break;
     default:
       break;
   }
+}
+
+// A proxy says CANCEL both when its server needs no more and when that has died, so that counts only as a
+// close does over HTTP/1.1. Later resets are about frames that crossed the first.
+void Http2Transport::on_reset(std::uint32_t code) {
+  if (std::exchange(stream_.was_reset_by_peer, true) || !stream_.answer.has_ended()) return;
+  const bool is_cancelled = code == NGHTTP2_CANCEL || code == NGHTTP2_STREAM_CLOSED;
+  const bool is_short = stream_.request.done() && stream_.body_bytes <= kHeldBodyBytes;
+  stream_.wants_no_more = code == NGHTTP2_NO_ERROR || (is_cancelled && is_short);
+  stream_.has_dropped_body = code != NGHTTP2_NO_ERROR && !is_cancelled && !stream_.is_confirmed;
+  stream_.is_cut |= stream_.has_dropped_body;
 }
 
 void Http2Transport::on_ping_acknowledged(std::span<const std::uint8_t> data) {
@@ -207,10 +223,13 @@ bool Http2Transport::withdraw_request() {
 }
 
 // Jetty counts each frame of an upload that it has turned away toward a flood, and would end the connection
-// under the next request.
+// under the next request. grpc-java ends it at the third PING since it last spoke, and a request may need
+// two.
 bool Http2Transport::takes_requests() const {
   if (stream_.sent_frames > 2 && (stream_.was_reset_by_peer || !stream_.is_confirmed)) return false;
+  if (stream_.rpc == Rpc::grpc && stream_.id > 0 && !stream_.has_spoken_behind_ping) return false;
   return nghttp2_session_check_request_allowed(session_.get()) != 0 && !wire_.is_worn() &&
+         nghttp2_session_get_remote_window_size(session_.get()) >= kLeastWindowForReuse &&
          nghttp2_session_get_remote_settings(session_.get(), NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS) > 0;
 }
 
@@ -241,7 +260,9 @@ size_t Http2Transport::take(std::string_view bytes) {
   Parser& request = stream_.request;
   request.body().erase(0, std::exchange(stream_.framed_bytes, 0));
   const std::string_view text = stream_.unparsed.empty() ? bytes : stream_.unparsed.append(bytes);
+  const size_t waiting = request.body().size();
   stream_.unparsed = std::string(text.substr(request.feed(text)));
+  stream_.body_bytes += request.body().size() - waiting;
   if (request.failed() || request.state() == Parser::State::in_head) return 0;
   if (request.done() && !trailers_.empty()) request.trailers() = std::exchange(trailers_, {});
   if (stream_.id == 0) {
@@ -265,6 +286,7 @@ void Http2Transport::submit_request() {
   for (const nghttp2_nv& field : fields) stream_.head_bytes += field.namelen + field.valuelen + 32;
   const bool has_body = !request.done() || !request.body().empty() || !request.trailers().empty() ||
                         request.framing().kind == Framing::Kind::chunked;
+  stream_.rpc = rpc_of(head);
   stream_.answer = Http2Answer(head.method == "HEAD");
   stream_.id = takes_requests() && !exceeded_head_limit()
                    ? nghttp2_submit_request(session_.get(), nullptr, fields.data(), fields.size(),
@@ -274,7 +296,14 @@ void Http2Transport::submit_request() {
   if (is_holding_) announce();
 }
 
+// A client that sends messages, or has heard from the server, may be waiting for a reply to these bytes.
+bool Http2Transport::gathers_body() {
+  return !stream_.request.done() && stream_.rpc == Rpc::none && !stream_.answer.has_final_head() &&
+         stream_.request.body().size() - stream_.framed_bytes < kLeastDataBytes;
+}
+
 ssize_t Http2Transport::read_body(std::int32_t /*stream*/, std::span<char> into, std::uint32_t& flags) {
+  if (gathers_body()) return NGHTTP2_ERR_DEFERRED;
   Parser& request = stream_.request;
   const std::string_view part = std::string_view(request.body()).substr(stream_.framed_bytes, into.size());
   std::ranges::copy(part, into.begin());
@@ -295,7 +324,7 @@ ssize_t Http2Transport::read_body(std::int32_t /*stream*/, std::span<char> into,
 }
 
 bool Http2Transport::has_framed_all() {
-  return stream_.request.done() ? stream_.is_sent : stream_.request.body().empty();
+  return stream_.request.done() ? stream_.is_sent : stream_.request.body().empty() || gathers_body();
 }
 
 Io Http2Transport::write(std::string_view bytes, size_t& count) {
@@ -347,6 +376,7 @@ std::optional<bool> Http2Transport::confirmed_request() const {
 }
 
 size_t Http2Transport::unacknowledged_bytes() const {
+  if (stream_.has_dropped_body) return stream_.sent_bytes;
   return stream_.is_confirmed ? 0 : wire_.unacknowledged_bytes();
 }
 

@@ -10,6 +10,7 @@
 #pragma once
 
 #include "proxy/h2/session.hpp"
+#include "proxy/http/grpc.hpp"
 #include "proxy/http/parser.hpp"
 #include "proxy/io/stream.hpp"
 #include "proxy/upstream/http2_answer.hpp"
@@ -61,6 +62,8 @@ class Http2Transport final : public Transport, H2Session::Handler {
     Parser request = Parser::for_request(Parser::From::gateway);
     std::string unparsed;     // the end of a chunk, which the parser takes only with the next
     size_t framed_bytes = 0;  // of request.body()
+    size_t body_bytes = 0;    // that have been parsed
+    Rpc rpc = Rpc::none;
     Http2Answer answer;
     size_t owed_window = 0;  // for DATA that is still in text_
     size_t sent_bytes = 0;
@@ -70,10 +73,12 @@ class Http2Transport final : public Transport, H2Session::Handler {
     bool is_head_confirmed = false;
     bool is_confirmed = false;
     bool owes_continue = false;
+    bool has_spoken_behind_ping = false;
     bool is_closed = false;
     bool is_cut = false;  // closed before both sides had ended
     bool was_reset_by_peer = false;
     bool wants_no_more = false;
+    bool has_dropped_body = false;  // the server failed behind its answer, whatever its TCP has acknowledged
     bool is_refused = false;
   };
 
@@ -91,12 +96,15 @@ class Http2Transport final : public Transport, H2Session::Handler {
   size_t take(std::string_view bytes);
   void submit_request();
   void on_ping_acknowledged(std::span<const std::uint8_t> data);
+  void on_reset(std::uint32_t code);
   /// Sends the frame header of a held request.
   void announce();
   /// Writes all frames that flow control allows.
   Io flush();
   /// One read from the wire.
   Io fetch();
+  /// Whether the rest of the body so far is too short for a frame, and waits for more.
+  [[nodiscard]] bool gathers_body();
   [[nodiscard]] bool has_framed_all();
   [[nodiscard]] bool takes_requests() const;
 

@@ -10,7 +10,8 @@ constexpr Duration kTimeToReport = 1s;
 constexpr Duration kLongestForUploads = 10min;
 
 // What came during the drain counts only in the last stage, or a lone gateway would never get there. That
-// stage lasts for as long as an outcome is awaited, so at its usual end no further request may run.
+// stage lasts for as long as an outcome is awaited, so at its usual end no further request may run. An upload
+// with a key would prolong it, so any of those is waited for in the first.
 void Server::sweep_for_drain(Instant now) {
   using enum Work::Kind;
   drain_work_ = none;
@@ -18,7 +19,8 @@ void Server::sweep_for_drain(Instant now) {
   const Duration overtime = now - drain_stage_since_ - context_.application_timeout;
   context_.is_refusing |= is_closing() && overtime >= -kTimeToReport;
   const auto kind_of = [&](auto& carrier, bool predates_drain) {
-    const Work work = predates_drain || is_closing() ? carrier.work(Fiber::kNever) : Work();
+    const Work work = carrier.work(Fiber::kNever);
+    if (!predates_drain && !is_closing() && work.kind != claimed_upload) return none;
     if (work.may_be_cut()) return work.kind;
     if (!is_closing()) return std::max(transfer, carrier.work(drain_stage_since_).kind);
     // Without its client, a response is read to its end and stored.
