@@ -137,6 +137,13 @@ TEST_F(BodyReuse, LastsOnlyWhileConnectionsOverlap) {
   EXPECT_TRUE(reuse.is_allowed(start + 4s));
 }
 
+TEST_F(BodyReuse, LastsOverANewConnectionWheneverItWantedNoSignOfLife) {
+  Instant now = start;
+  while (!reuse.wants_sign_of_life(now) && now < start + 1s) now += 100us;
+  reuse.on_alive(now + 5ms, now + 6ms);
+  EXPECT_TRUE(reuse.is_allowed(now + 6ms));
+}
+
 TEST_F(BodyReuse, AsksForAnotherTrialLongBeforeAPassExpires) {
   EXPECT_EQ(trials_for_100_bodies(9s), 0);
   EXPECT_EQ(trials_for_100_bodies(11s), 5);

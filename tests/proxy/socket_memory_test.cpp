@@ -1,6 +1,7 @@
 #include "proxy/worker/socket_memory.hpp"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -66,6 +67,31 @@ TEST_F(UnreadAnswers, CountAgainstTheirSourceAloneUntilTheyAreGone) {
   for (Stream& socket : sockets) memory.forget(socket);
   memory.measure();
   EXPECT_FALSE(memory.has_too_much(hog));
+}
+
+TEST_F(UnreadAnswers, CountOnceHoweverOftenTheyAreWatchedAndEndWithTheirStream) {
+  Stream& stream = fill(hog);
+  for (int i = 0; i < 3; ++i) memory.watch(stream, SocketMemory::Peer::client, hog);
+  memory.measure();
+  EXPECT_GT(usage.total(Usage::kSocketBytes), 0);
+  EXPECT_LT(usage.total(Usage::kSocketBytes), 400'000) << "its buffer has half of this";
+  sockets.clear();
+  memory.measure();
+  EXPECT_EQ(usage.total(Usage::kSocketBytes), 0);
+}
+
+TEST_F(UnreadAnswers, AreFoundAtTheLastOfMoreIdleSocketsThanOneMeasurementLooksAt) {
+  for (int i = 0; i < 300; ++i) {
+    Stream& socket = connect();
+    memory.watch(socket, SocketMemory::Peer::client, hog);
+    memory.rest(socket);
+  }
+  memory.measure();
+  clients.back().send(boost::asio::buffer(std::string(1000, 'x')));
+  pollfd arrival{.fd = sockets.back().socket(), .events = POLLIN};
+  ASSERT_EQ(poll(&arrival, 1, 60'000), 1);
+  for (int i = 0; i < 3; ++i) memory.measure();
+  EXPECT_GT(usage.total(Usage::kSocketBytes), 0);
 }
 
 TEST_F(UnreadAnswers, CostTheirSourceOnlyTheirRouteUntilItsOthersHoldMuchToo) {

@@ -42,24 +42,43 @@ bool begins_with_group(Text text, auto test) {
   return fits(16) && fits(8) && fits(0);
 }
 
+constexpr size_t kPlacesPerStep = Lanes::kCount - 2 * kGroup;  // the rest is what the last of them looks at
+
+}  // namespace
+
+/// A bit for each place at which an address may begin a group of letters, and for each where it may begin
+/// two.
+struct GroupStarts {
+  std::uint64_t plain;
+  std::uint64_t nested;
+};
+
+/// Clang 19 cannot link its clones if it is in the unnamed namespace.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] GroupStarts find_group_starts(Text text,
+                                                                                          bool with_ipv6) {
+  const Lanes lanes(text);
+  const std::uint64_t letter = lanes.within('0', '9') | lanes.within('A', 'Z') | lanes.within('a', 'z');
+  const std::uint64_t group = letter & letter >> 1 & letter >> 2 & letter >> 3;
+  // The first two letters of such groups. Those of a row of null bytes are left out.
+  const std::uint64_t null = lanes.is('A');
+  const std::uint64_t second = lanes.within('A', 'H') | lanes.within('Q', 'X') | lanes.within('g', 'n') |
+                               lanes.within('w', 'z') | lanes.within('0', '3');
+  const std::uint64_t pair = (lanes.within('L', 'Z') | lanes.within('a', 'e') | null) & second >> 1 & group;
+  const std::uint64_t nulls = null & null >> 1 & null >> 2 & null >> 3;
+  constexpr std::uint64_t kPlaces = (std::uint64_t{1} << kPlacesPerStep) - 1;
+  return {lanes.within('L', with_ipv6 ? 'Z' : 'O') & pair & kPlaces,
+          pair & pair >> kGroup & ~(nulls & nulls >> kGroup) & kPlaces};
+}
+
+namespace {
+
 /// Every address fills a group of letters, or two if it is in base64 or UTF-16 already. Few others look so.
 size_t find_group_of_address(Text text, size_t from, bool with_ipv6) {
-  constexpr size_t kStep = Lanes::kCount - 2 * kGroup;
   const auto is_plain = [&](char c) { return in_address(c, with_ipv6); };
   const auto is_encoded = [&](char c) { return c == '\0' || absl::ascii_isalnum(c) || is_plain(c); };
-  for (size_t at = from; at + kGroup <= text.size(); at += kStep) {
-    const Lanes lanes(text.substr(at));
-    const std::uint64_t plain = lanes.within('L', with_ipv6 ? 'Z' : 'O');
-    // The first two letters of such groups. Those of a row of null bytes are left out.
-    const std::uint64_t null = lanes.is('A');
-    const std::uint64_t pair = (lanes.within('L', 'Z') | lanes.within('a', 'e') | null) &
-                               (lanes.within('A', 'H') | lanes.within('Q', 'X') | lanes.within('g', 'n') |
-                                lanes.within('w', 'z') | lanes.within('0', '3')) >>
-                                   1;
-    const std::uint64_t nulls = null & null >> 1 & null >> 2 & null >> 3;
-    const std::uint64_t nested = pair & pair >> kGroup & ~(nulls & nulls >> kGroup);
-    for (std::uint64_t starts = (plain | nested) & ((std::uint64_t{1} << kStep) - 1); starts != 0;
-         starts &= starts - 1) {
+  for (size_t at = from; at + kGroup <= text.size(); at += kPlacesPerStep) {
+    const auto [plain, nested] = find_group_starts(text.substr(at), with_ipv6);
+    for (std::uint64_t starts = plain | nested; starts != 0; starts &= starts - 1) {
       const int place = std::countr_zero(starts);
       const Text rest = text.substr(at + place);
       const auto begins_with_two = [&](auto test) {

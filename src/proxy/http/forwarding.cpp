@@ -6,9 +6,24 @@
 #include <charconv>
 
 namespace seawall::proxy {
+namespace {
+
+/// A text with a bit for each of its characters. Those rule out nearly every comparison.
+struct Text {
+  constexpr Text(const char* text) : Text(std::string_view(text)) {}  // NOLINT(google-explicit-constructor)
+  constexpr explicit Text(std::string_view text) : text(text) {
+    for (const char c : text) characters |= std::uint64_t{1} << (c & 63);
+  }
+
+  [[nodiscard]] bool may_hold(const Text& part) const { return (part.characters & ~characters) == 0; }
+
+  std::string_view text;
+  std::uint64_t characters = 0;
+};
+
+}  // namespace
 
 bool describes_client(const Field& field) {
-  using Text = std::string_view;
   static constexpr auto kParts =
       std::to_array<Text>({"forwarded", "client-ip", "clientip", "connecting-ip", "connection-ip", "real-ip",
                            "realip", "remote-addr", "client-addr", "client-cert", "clientcert"});
@@ -47,10 +62,17 @@ bool describes_client(const Field& field) {
       std::to_array<Text>({"path-info", "proxy", "remote-user", "script-name", "seawall-not-run",
                            "seawall-request-id", "x-original-for", "x-scheme", "x-script-name"});
   absl::FixedArray<char, 64> letters(field.name.size());
-  const Text name(letters.begin(), std::ranges::transform(field.name, letters.begin(), folded).out);
-  return std::ranges::count(kNames, name) > 0 ||
-         std::ranges::any_of(kStarts, [&](Text start) { return name.starts_with(start); }) ||
-         std::ranges::any_of(kParts, [&](Text part) { return name.find(part) != Text::npos; });
+  const Text name(
+      std::string_view(letters.begin(), std::ranges::transform(field.name, letters.begin(), folded).out));
+  const auto is = [&](const Text& whole) { return name.may_hold(whole) && name.text == whole.text; };
+  const auto begins = [&](const Text& start) {
+    return name.may_hold(start) && name.text.starts_with(start.text);
+  };
+  const auto holds = [&](const Text& part) {
+    return name.may_hold(part) && name.text.find(part.text) != std::string_view::npos;
+  };
+  return std::ranges::any_of(kNames, is) || std::ranges::any_of(kStarts, begins) ||
+         std::ranges::any_of(kParts, holds);
 }
 
 void begin_next_hop(Head& request) {

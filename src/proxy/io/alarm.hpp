@@ -1,37 +1,48 @@
 // Ends a fiber's wait on time, where the next sweep of its deadline would be too late.
 #pragma once
 
-#include <map>
+#include <boost/intrusive/set.hpp>
 
 #include "proxy/io/task.hpp"
 
 namespace seawall::proxy {
 
-class Alarms {
+class Alarms;
+
+class Alarm
+    : public boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
  public:
-  [[nodiscard]] Instant next() const { return set_.empty() ? Fiber::kNever : set_.begin()->first.first; }
-
-  void ring(Instant now) {
-    while (next() <= now) set_.extract(set_.begin()).mapped()->wake_if_due(now);
-  }
-
- private:
-  friend class Alarm;
-  std::map<std::pair<Instant, const void*>, Fiber*> set_;
-};
-
-class Alarm {
- public:
-  Alarm(Alarms& alarms, Fiber& fiber, Instant at) : alarms_(alarms), at_(at) {
-    if (at != Fiber::kNever) alarms.set_[{at, this}] = &fiber;
-  }
+  Alarm(Alarms& alarms, Fiber& fiber, Instant at);
   Alarm(const Alarm&) = delete;
   Alarm& operator=(const Alarm&) = delete;
-  ~Alarm() { alarms_.set_.erase({at_, this}); }
+
+  bool operator<(const Alarm& other) const { return at_ < other.at_; }
 
  private:
-  Alarms& alarms_;
+  friend Alarms;
+  Fiber& fiber_;
   Instant at_;
 };
+
+class Alarms {
+ public:
+  [[nodiscard]] Instant next() const { return set_.empty() ? Fiber::kNever : set_.begin()->at_; }
+
+  void ring(Instant now) {
+    while (next() <= now) {
+      Alarm& due = *set_.begin();
+      due.unlink();
+      due.fiber_.wake_if_due(now);
+    }
+  }
+
+ private:
+  friend Alarm;
+  boost::intrusive::multiset<Alarm, boost::intrusive::constant_time_size<false>> set_;
+};
+
+inline Alarm::Alarm(Alarms& alarms, Fiber& fiber, Instant at) : fiber_(fiber), at_(at) {
+  if (at != Fiber::kNever) alarms.set_.insert(alarms.set_.end(), *this);
+}
 
 }  // namespace seawall::proxy

@@ -9,6 +9,7 @@
 #include "base/address.hpp"
 #include "base/unique_fd.hpp"
 #include "proxy/io/poller.hpp"
+#include "proxy/io/socket_use.hpp"
 #include "proxy/io/transport.hpp"
 #include "proxy/parked.hpp"
 #include "proxy/tls/context.hpp"
@@ -32,7 +33,7 @@ class InputBuffer {
   size_t start_ = 0;
 };
 
-class Stream {
+class Stream : public SocketUse {
  public:
   /// With `tls`, call handshake() first.
   Stream(std::unique_ptr<Transport> transport, TlsSession tls);

@@ -1,3 +1,6 @@
+// OpenSSL 3.0's newer interface allocates two contexts for each digest, which costs more than hashing a
+// request.
+#define OPENSSL_SUPPRESS_DEPRECATED
 #include "proxy/keys/digests.hpp"
 
 #include <absl/strings/ascii.h>
@@ -7,24 +10,19 @@
 namespace seawall::proxy {
 namespace {
 
-constexpr size_t kDigestBytes = 32;
-
-/// Fetched once, because OpenSSL's lookup by name costs more than hashing a request.
-const EVP_MD* sha256() {
-  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  return algorithm;
-}
-
-unsigned char* as_output(std::string& digest) {
-  return reinterpret_cast<unsigned char*>(digest.data());
+std::string final_digest(SHA256_CTX hash, std::string_view end) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  SHA256_Update(&hash, end.data(), end.size());
+  SHA256_Final(reinterpret_cast<unsigned char*>(digest.data()), &hash);
+  return digest;
 }
 
 }  // namespace
 
 std::string digest_of(std::string_view bytes) {
-  std::string digest(kDigestBytes, '\0');
-  EVP_Digest(bytes.data(), bytes.size(), as_output(digest), nullptr, sha256(), nullptr);
-  return digest;
+  SHA256_CTX hash;
+  SHA256_Init(&hash);
+  return final_digest(hash, bytes);
 }
 
 TrailersDigest TrailersDigest::of(std::vector<Field> trailers) {
@@ -39,7 +37,7 @@ TrailersDigest TrailersDigest::of(std::vector<Field> trailers) {
 }
 
 TailHasher::TailHasher(std::uint64_t limit) : limit_(limit) {
-  EVP_DigestInit_ex(hash_.get(), sha256(), nullptr);
+  SHA256_Init(&hash_);
 }
 
 std::string_view TailHasher::covered_part(std::string_view bytes) const {
@@ -47,17 +45,12 @@ std::string_view TailHasher::covered_part(std::string_view bytes) const {
 }
 
 void TailHasher::add(std::string_view bytes) {
-  EVP_DigestUpdate(hash_.get(), bytes.data(), covered_part(bytes).size());
+  SHA256_Update(&hash_, bytes.data(), covered_part(bytes).size());
   bytes_ += bytes.size();
 }
 
 std::string TailHasher::digest_with(std::string_view end) const {
-  const decltype(hash_) copy(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  EVP_MD_CTX_copy_ex(copy.get(), hash_.get());
-  EVP_DigestUpdate(copy.get(), end.data(), covered_part(end).size());
-  std::string digest(kDigestBytes, '\0');
-  EVP_DigestFinal_ex(copy.get(), as_output(digest), nullptr);
-  return digest;
+  return final_digest(hash_, covered_part(end));
 }
 
 TailDigest TailHasher::finish(std::optional<std::uint64_t> whole_bytes, const TrailersDigest& trailers) {

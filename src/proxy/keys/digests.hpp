@@ -2,11 +2,10 @@
 // start. What is known of the rest, the tail, is stored with the answer.
 #pragma once
 
-#include <openssl/evp.h>
+#include <openssl/sha.h>
 
 #include <cstdint>
 #include <limits>
-#include <memory>
 #include <optional>
 #include <string>
 
@@ -52,7 +51,7 @@ class TailHasher {
   [[nodiscard]] std::string_view covered_part(std::string_view bytes) const;
   [[nodiscard]] std::string digest_with(std::string_view end) const;
 
-  std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash_{EVP_MD_CTX_new(), EVP_MD_CTX_free};
+  SHA256_CTX hash_{};
   std::uint64_t limit_;
   std::uint64_t bytes_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "proxy/keys/policy.hpp"
 
+#include <absl/container/inlined_vector.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_split.h>
@@ -91,14 +92,29 @@ std::string first_holder(const std::vector<ledger::KeyHolder>& holders) {
   return holders.empty() ? "" : holders.front().name;
 }
 
-// Another service may have had other account headers, which only the ledger knows.
-std::string possible_account_fields(const Head& request) {
-  std::string lines;
-  for (const Field& field : request.fields) {
-    if (!field.is("Seawall-Request-Id") && !field.is("Content-Length"))
-      absl::StrAppend(&lines, absl::AsciiStrToLower(field.name), ":", field.value, "\n");
+using Fields = absl::InlinedVector<const Field*, 32>;
+
+/// "name:value" for each, with the name in lower case.
+std::string lines_of(const Fields& fields) {
+  size_t bytes = 0;
+  for (const Field* field : fields) bytes += field->name.size() + field->value.size() + 2;
+  std::string lines(bytes, '\n');
+  char* at = lines.data();
+  for (const Field* field : fields) {
+    at = std::ranges::transform(field->name, at, absl::ascii_tolower).out;
+    *at++ = ':';
+    at = std::ranges::copy(field->value, at).out + 1;
   }
   return lines;
+}
+
+// Another service may have had other account headers, which only the ledger knows.
+std::string possible_account_fields(const Head& request) {
+  Fields fields;
+  for (const Field& field : request.fields) {
+    if (!field.is("Seawall-Request-Id") && !field.is("Content-Length")) fields.push_back(&field);
+  }
+  return lines_of(fields);
 }
 
 template <class Range>
@@ -263,16 +279,15 @@ std::vector<std::string> KeyPolicy::earlier_digests(const Head& request, std::st
 // Only fields of one name have an order that means anything.
 std::string KeyPolicy::digest_of_fields(const Head& request, std::string_view key_field,
                                         Names unlisted) const {
-  std::vector<std::pair<std::string, const std::string*>> fields;
-  fields.reserve(request.fields.size());
+  Fields fields;
   for (const Field& field : request.fields) {
-    if (!field.is(key_field) && !may_vary(field, unlisted))
-      fields.emplace_back(absl::AsciiStrToLower(field.name), &field.value);
+    if (!field.is(key_field) && !may_vary(field, unlisted)) fields.push_back(&field);
   }
-  std::ranges::sort(fields);
-  std::string text;
-  for (const auto& [name, value] : fields) absl::StrAppend(&text, name, ":", *value, "\n");
-  return digest_of(text);
+  std::ranges::sort(fields, [](const Field* a, const Field* b) {
+    const auto lower = [](char c) -> unsigned char { return absl::ascii_tolower(c); };
+    return a->is(b->name) ? a < b : std::ranges::lexicographical_compare(a->name, b->name, {}, lower, lower);
+  });
+  return digest_of(lines_of(fields));
 }
 
 bool KeyPolicy::may_vary(const Field& field, Names unlisted) const {

@@ -2,13 +2,15 @@
 #include "proxy/tls/ja4.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
 #include <fmt/format.h>
-#include <openssl/sha.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
-#include <span>
 #include <vector>
+
+#include "proxy/keys/digests.hpp"
 
 namespace seawall::proxy {
 namespace {
@@ -44,13 +46,15 @@ struct Reader {
 };
 
 std::string list_of(const Codes& codes) {
-  return fmt::format("{:04x}", fmt::join(codes, ","));
+  std::string list;
+  for (const std::uint16_t code : codes)
+    absl::StrAppend(&list, list.empty() ? "" : ",", absl::Hex(code, absl::kZeroPad4));
+  return list;
 }
 
-std::string digest_of(const std::string& text) {
-  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  if (!text.empty()) SHA256(reinterpret_cast<const std::uint8_t*>(text.data()), text.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(std::span(digest).first(6), ""));
+std::string short_digest_of(const std::string& text) {
+  constexpr size_t kBytes = 6;
+  return absl::BytesToHexString(text.empty() ? std::string(kBytes, '\0') : digest_of(text).substr(0, kBytes));
 }
 
 std::string name_of_version(std::uint16_t version) {
@@ -96,10 +100,11 @@ Ja4::Ja4(std::string_view hello) {
   std::erase(extensions, TLSEXT_TYPE_application_layer_protocol_negotiation);
   std::ranges::sort(ciphers);
   std::ranges::sort(extensions);
-  fmt::format_to_n(text_.data(), text_.size(), "t{}{}{:02}{:02}{}_{}_{}", name_of_version(version),
-                   names_server ? 'd' : 'i', std::min(ciphers.size(), kMostCounted), extension_count,
-                   ends_of(protocol), digest_of(list_of(ciphers)),
-                   digest_of(list_of(extensions) + (signatures.empty() ? "" : "_" + list_of(signatures))));
+  fmt::format_to_n(
+      text_.data(), text_.size(), "t{}{}{:02}{:02}{}_{}_{}", name_of_version(version),
+      names_server ? 'd' : 'i', std::min(ciphers.size(), kMostCounted), extension_count, ends_of(protocol),
+      short_digest_of(list_of(ciphers)),
+      short_digest_of(list_of(extensions) + (signatures.empty() ? "" : "_" + list_of(signatures))));
 }
 
 }  // namespace seawall::proxy

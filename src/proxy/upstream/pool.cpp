@@ -133,14 +133,16 @@ void Pool::end_trial(Member& member, Instant now) {
   member.resting.clear();
 }
 
-Pool::Link Pool::take_resting(Member& member, Instant now) {
+Pool::Link Pool::take_resting(Member& member, Instant now, bool sends_ahead) {
   end_trial(member, now);
   while (member.keeps_connections && !member.resting.empty()) {
     Resting last = std::move(member.resting.back());
     member.resting.pop_back();
     if (now >= last.usable_until || last.link.stream->is_worn()) continue;
-    if (last.link.stream->is_quiet()) {
-      member.body_reuse.on_alive(last.link.opened, now);
+    Stream& stream = *last.link.stream;
+    const bool asks_kernel = !sends_ahead || member.body_reuse.wants_sign_of_life(now);
+    if (asks_kernel ? stream.is_quiet() : stream.receive_out_of_turn() == Io::blocked) {
+      if (asks_kernel) member.body_reuse.on_alive(last.link.opened, now);
       if (last.link.had_body && !member.body_reuse.is_allowed(now)) continue;
       last.link.is_reused = true;
       return std::move(last.link);
@@ -194,6 +196,7 @@ Task<> Pool::try_stale(Fiber& fiber, Member& member, Link& link) {
 
 Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, Use use) {
   const Protocol protocol = use.is_websocket ? Protocol::http1 : protocol_;
+  const bool sends_ahead = protocol == Protocol::http1 && !use.first_byte.empty();
   std::vector<const Member*> tried;
   while (tried.size() < std::min(members_.size(), kMaxAttempts)) {
     const Instant now = Clock::now();
@@ -204,11 +207,11 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, U
       co_return;
     Link link;
     if (protocol == protocol_)
-      link = protocol == Protocol::http2 ? take_resting_http2(member, now) : take_resting(member, now);
+      link = protocol == Protocol::http2 ? take_resting_http2(member, now)
+                                         : take_resting(member, now, sends_ahead);
     link.sent_ahead = 0;
     if (link.is_stale) co_await try_stale(fiber, member, link);
-    if (link.stream && protocol == Protocol::http1 && !use.first_byte.empty())
-      co_await send_ahead(fiber, member, link, use);
+    if (link.stream && sends_ahead) co_await send_ahead(fiber, member, link, use);
     if (!link.stream && !is_too_many(connections() + 1) && (tried.empty() || now < deadline)) {
       // Those that are as likely to answer share the time.
       const auto rivals = std::ranges::count_if(members_, [&](const Member& other) {

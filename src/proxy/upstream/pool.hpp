@@ -177,7 +177,8 @@ class Pool {
   void deal_turns(Instant now);
   Member& choose(Instant now, const std::vector<const Member*>& tried);
   static void end_trial(Member& member, Instant now);
-  static Link take_resting(Member& member, Instant now);
+  /// If it `sends_ahead`, the kernel is asked after that, and the poller's word will do meanwhile.
+  static Link take_resting(Member& member, Instant now, bool sends_ahead);
   /// Empties the link if its server turns out to have closed it.
   Task<> send_ahead(Fiber& fiber, Member& member, Link& link, const Use& use);
   /// Empties the link unless its server answers.

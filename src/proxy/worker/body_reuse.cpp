@@ -65,6 +65,10 @@ bool BodyReuse::count_body(Instant now) {
   return bodies_ == 0;
 }
 
+bool BodyReuse::wants_sign_of_life(Instant now) const {
+  return now > last_alive_ + kLongestGap / 10;
+}
+
 bool BodyReuse::is_allowed(Instant now) const {
   return passed_at_ && *passed_at_ >= run_began_ && now < *passed_at_ + kExpireAfter;
 }

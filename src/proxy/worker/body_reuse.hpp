@@ -36,6 +36,8 @@ class BodyReuse {
   /// Counts an answered request with a body. Returns whether to ask for a trial.
   bool count_body(Instant now);
 
+  /// Whether on_alive() is due, lest the next new connection seem to begin another run.
+  [[nodiscard]] bool wants_sign_of_life(Instant now) const;
   [[nodiscard]] bool is_allowed(Instant now) const;
   /// Whether the last trial passed, if only for an earlier run of connections, and no answer belies it.
   [[nodiscard]] bool skips_bodies() const { return passed_at_ && !skips_none_; }

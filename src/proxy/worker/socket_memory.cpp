@@ -16,8 +16,13 @@ constexpr std::uint64_t kHeaviestRoute = kAllRoutes - 1;  // at each shard
 
 void SocketMemory::watch(Stream& stream, Peer peer, const IpAddress& source,
                          std::optional<std::uint64_t> route) {
-  Socket& watched = sockets_[&stream];
-  watched = {source, peer, route.value_or(watched.route)};
+  stream.route_ = route.value_or(stream.route_);
+  stream.source_ = source;
+  stream.is_clients_ = peer == Peer::client;
+  stream.is_resting_ = stream.is_narrowed_ = false;
+  stream.idle_measurements_ = 0;
+  stream.unlink();
+  watched_.push_back(stream);
 }
 
 bool SocketMemory::admit(Stream& stream, const IpAddress& source, std::uint64_t route) {
@@ -27,17 +32,16 @@ bool SocketMemory::admit(Stream& stream, const IpAddress& source, std::uint64_t 
     const size_t much = std::min(all / 2, least_share_ * usage_.workers);
     if (held_on(route) >= much || all >= held_on(kHeaviestRoute) + much) return false;
   }
-  if (const auto found = sockets_.find(&stream); found != sockets_.end()) found->second.route = route;
+  stream.route_ = route;
   return true;
 }
 
 void SocketMemory::rest(Stream& stream) {
-  if (const auto found = sockets_.find(&stream); found != sockets_.end()) found->second.is_resting = true;
+  stream.is_resting_ = true;
 }
 
 void SocketMemory::forget(Stream& stream) {
-  sockets_.erase(&stream);
-  idle_.erase(&stream);
+  stream.unlink();
 }
 
 bool SocketMemory::has_too_much(const IpAddress& source) const {
@@ -47,19 +51,19 @@ bool SocketMemory::has_too_much(const IpAddress& source) const {
   return all > share && usage_.total(usage_.socket_gauges(source, kAllRoutes)) > share;
 }
 
-SocketMemory::Gauges SocketMemory::tally() const {
+SocketMemory::Gauges SocketMemory::tally(std::span<const Holding> holdings) const {
   absl::flat_hash_map<IpAddress, size_t> by_source;
   std::int64_t all = 0;
-  for (const auto& [stream, socket] : sockets_) {
-    if (socket.bytes > 0) by_source[socket.source] += socket.bytes;
-    all += socket.bytes;
+  for (const auto& [stream, bytes] : holdings) {
+    by_source[stream->source_] += bytes;
+    all += bytes;
   }
   absl::flat_hash_map<IpAddress, absl::flat_hash_map<std::uint64_t, size_t>> by_route;
-  for (const auto& [stream, socket] : sockets_) {
-    if (socket.bytes == 0 || by_source[socket.source] < kNotable) continue;
-    auto& routes = by_route[socket.source];
-    const size_t on_route = routes[socket.route] += socket.bytes;
-    routes[kAllRoutes] += socket.bytes;
+  for (const auto& [stream, bytes] : holdings) {
+    if (by_source[stream->source_] < kNotable) continue;
+    auto& routes = by_route[stream->source_];
+    const size_t on_route = routes[stream->route_] += bytes;
+    routes[kAllRoutes] += bytes;
     size_t& heaviest = routes[kHeaviestRoute];
     heaviest = std::max(heaviest, on_route);
   }
@@ -74,35 +78,39 @@ SocketMemory::Gauges SocketMemory::tally() const {
 
 // Segments behind a gap take memory, and raise no event.
 void SocketMemory::look_at_idle_sockets() {
-  auto next = idle_.upper_bound(last_looked_at_);
-  for (size_t left = std::min(idle_.size(), kIdleLookedAt); left > 0; --left, ++next) {
-    if (next == idle_.end()) next = idle_.begin();
-    const auto& [stream, idle] = *next;
-    last_looked_at_ = stream;
-    if (!sockets_.contains(stream) && stream->held_bytes() > 0)
-      sockets_[stream] = {
-          .source = idle.source, .route = idle.route, .is_resting = true, .idle_measurements = 1};
+  Streams still_idle;
+  for (size_t left = kIdleLookedAt; left > 0 && !idle_.empty(); --left) {
+    Stream& stream = idle_.front();
+    idle_.pop_front();
+    const bool holds_bytes = stream.held_bytes() > 0;
+    stream.is_narrowed_ = false;
+    stream.idle_measurements_ = holds_bytes ? 1 : 0;
+    (holds_bytes ? watched_ : still_idle).push_back(stream);
   }
+  idle_.splice(idle_.end(), still_idle);
 }
 
 void SocketMemory::measure() {
   look_at_idle_sockets();
-  absl::erase_if(sockets_, [this](auto& entry) {
-    auto& [stream, socket] = entry;
-    socket.bytes = stream->held_bytes();
-    const bool is_idle = socket.bytes == 0 && socket.is_resting;
-    if (is_idle && socket.peer == Peer::client) idle_[stream] = {socket.source, socket.route};
-    return is_idle;
-  });
-  Gauges changes = tally();
+  std::vector<Holding> holdings;
+  for (auto next = watched_.begin(); next != watched_.end();) {
+    Stream& stream = *next++;
+    if (const size_t bytes = stream.held_bytes(); bytes > 0) {
+      holdings.push_back({&stream, bytes});
+    } else if (stream.is_resting_) {
+      stream.unlink();
+      if (stream.is_clients_) idle_.push_back(stream);
+    }
+  }
+  Gauges changes = tally(holdings);
   for (const auto& [gauge, bytes] : std::exchange(told_, changes)) changes[gauge] -= bytes;
   for (const auto& [gauge, bytes] : changes) usage_.add(gauge, bytes);
   // An application's socket grows only while its client reads quickly.
-  for (auto& [stream, socket] : sockets_) {
-    if (socket.peer != Peer::client || !has_too_much(socket.source)) continue;
-    if (!std::exchange(socket.is_narrowed, true)) stream->narrow();
-    if (socket.idle_measurements > 0) ++socket.idle_measurements;
-    if (socket.idle_measurements == kPatienceWithIdle) stream->abort();
+  for (Stream& stream : watched_) {
+    if (!stream.is_clients_ || !has_too_much(stream.source_)) continue;
+    if (!std::exchange(stream.is_narrowed_, true)) stream.narrow();
+    if (stream.idle_measurements_ > 0) ++stream.idle_measurements_;
+    if (stream.idle_measurements_ == kPatienceWithIdle) stream.abort();
   }
 }
 

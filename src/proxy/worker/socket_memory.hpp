@@ -3,10 +3,11 @@
 // for the whole host. So each shard measures its own, and judges by what all have measured.
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/intrusive/list.hpp>
 #include <optional>
+#include <span>
 
 #include "proxy/io/stream.hpp"
 #include "proxy/worker/usage.hpp"
@@ -32,7 +33,6 @@ class SocketMemory {
   bool admit(Stream& stream, const IpAddress& source, std::uint64_t route);
   /// Once it is empty it is looked at only now and then, so that idle connections cost little time.
   void rest(Stream& stream);
-  /// Call it before the stream is destroyed.
   void forget(Stream& stream);
 
   /// Asks each transport. The client sockets of a source that has too much keep small buffers from then on.
@@ -42,32 +42,22 @@ class SocketMemory {
   [[nodiscard]] bool has_too_much(const IpAddress& source) const;
 
  private:
-  struct Socket {
-    IpAddress source;
-    Peer peer = Peer::client;
-    std::uint64_t route = 0;
-    size_t bytes = 0;  // as last measured
-    bool is_resting = false;
-    bool is_narrowed = false;
-    std::uint8_t idle_measurements = 0;  // since it was found to hold bytes while idle
+  struct Holding {
+    Stream* stream;
+    size_t bytes;
   };
-  struct IdleSocket {
-    IpAddress source;
-    std::uint64_t route = 0;
-  };
-
+  using Streams = boost::intrusive::list<Stream, boost::intrusive::constant_time_size<false>>;
   using Gauges = absl::flat_hash_map<Usage::Gauge, std::int64_t>;
 
   void look_at_idle_sockets();
-  /// This shard's part of each gauge, from the last measurements.
-  [[nodiscard]] Gauges tally() const;
+  /// This shard's part of each gauge.
+  [[nodiscard]] Gauges tally(std::span<const Holding> holdings) const;
 
   Usage& usage_;
   size_t budget_;
   size_t least_share_;
-  absl::flat_hash_map<Stream*, Socket> sockets_;
-  absl::btree_map<Stream*, IdleSocket> idle_;  // of clients; they may be in use again
-  Stream* last_looked_at_ = nullptr;
+  Streams watched_;
+  Streams idle_;  // of clients; the first has gone longest without a look
   Gauges told_;
 };
 
