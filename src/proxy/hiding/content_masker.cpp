@@ -71,7 +71,7 @@ bool is_default(std::string_view type) {
 bool begins_delimited_text(std::string_view bytes) {
   constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   if (bytes.starts_with(kByteOrderMark)) bytes.remove_prefix(kByteOrderMark.size());
-  if (bytes.find_first_of("{[<") == 0) return true;
+  if (bytes.substr(0, 1).find_first_of("{[<") == 0) return true;
   // A line feed is a tag too, so behind one the sign must be surer. Templates often leave one.
   bytes.remove_prefix(std::min(bytes.find_first_not_of(" \t\r\n"), bytes.size()));
   return starts_ignoring_case(bytes, "<!doctype") || starts_ignoring_case(bytes, "<html") ||
