@@ -33,6 +33,12 @@ class Aead {
   void seal(const Nonce& nonce, ByteView header, std::span<std::uint8_t> body) const;
   /// `sealed` ends with its tag. Unless this returns true, what is at `into` must not be used.
   [[nodiscard]] bool open(const Nonce& nonce, ByteView header, ByteView sealed, std::uint8_t* into) const;
+  /// For a key that is seldom in the cache. The cipher would wait for its lines one by one.
+  void prefetch() const {
+    constexpr size_t kBytesAlwaysRead = 384;  // the round keys, and eight powers of the hash key
+    __builtin_prefetch(&algorithm_);
+    for (size_t offset = 0; offset < kBytesAlwaysRead; offset += 64) __builtin_prefetch(&schedule_[offset]);
+  }
 
  private:
   void run(bool encrypts, const Nonce& nonce, ByteView header, ByteView text, std::uint8_t* into,

@@ -55,7 +55,14 @@ std::optional<ByteView> Channel::open(ByteView packet, PacketBuffer& out) {
   return plain;
 }
 
+void Channel::prefetch_for(std::uint64_t counter) const {
+  received_.prefetch(counter);
+  bundles_.prefetch(counter);
+  opener_.prefetch();
+}
+
 void Channel::bundle(ByteView datagram, const SendControl& send) {
+  if (bundle_.empty()) sealer_.prefetch();
   if (bundle_.size() + datagram.size() > kMaxDatagramBytes) send_bundle(send);
   const wire::Bundled header{static_cast<std::uint16_t>(datagram.size())};
   for (const ByteView part : {wire::view(header), datagram})
@@ -88,6 +95,7 @@ void Channel::on_bundle(ByteView payload, const std::function<void(ByteView)>& d
 }
 
 void Channel::queue_message(Topic topic, ByteView message) {
+  sealer_.prefetch();
   if (message.size() > kMaxMessageBytes) {
     spdlog::error("a message of {} bytes on topic {} is too long, so its session ends", message.size(),
                   static_cast<int>(topic));

@@ -28,6 +28,8 @@ class Channel {
   ByteView seal(std::uint8_t topic, ByteView header, ByteView body, PacketBuffer& out);
   /// Returns the topic byte and its payload, if the packet is authentic and new.
   std::optional<ByteView> open(ByteView packet, PacketBuffer& out);
+  /// Fetches what opening the packet with that counter will read.
+  void prefetch_for(std::uint64_t counter) const;
 
   /// Holds a tunnel datagram until flush(), so that small ones share a packet. Sends the bundle when it is
   /// full, and several times if the path loses packets.
@@ -47,16 +49,16 @@ class Channel {
 
   wire::SealedHeader header_;  // of the next packet
   const Peer& peer_;
-  Cipher sealer_;
-  Cipher opener_;
-  std::uint64_t opened_counter_ = 0;
+  Bytes bundle_;
   int spare_copies_ = 0;
+  bool broken_ = false;
+  bool is_pacing_ = false;  // some stream was, at the last flush
   Instant next_spare_copies_;
   std::map<Topic, StreamSender> senders_;
   std::map<Topic, StreamReceiver> receivers_;
-  Bytes bundle_;
-  bool broken_ = false;
-  bool is_pacing_ = false;  // some stream was, at the last flush
+  Cipher sealer_;
+  std::uint64_t opened_counter_ = 0;
+  Cipher opener_;
   ReplayWindow received_;
   ReplayWindow bundles_;
 };

@@ -33,12 +33,15 @@ Secret keyed_hash(ByteView key, ByteView message) {
 
 const Aead& Cipher::key_for(std::uint64_t counter) {
   const std::uint64_t epoch = counter >> kCounterBitsPerKey;
+  if (latest_ != nullptr && epoch == latest_epoch_) return *latest_;
   EpochKey& key = keys_[epoch % keys_.size()];
   if (!key.aead || key.epoch != epoch) {
     const Secret derived = keyed_hash(secret_, wire::view(wire::U64(epoch)));
     key = {epoch, std::make_unique<Aead>(Aead::Algorithm::aes_256_gcm, derived)};
   }
-  return *key.aead;
+  latest_ = key.aead.get();
+  latest_epoch_ = epoch;
+  return *latest_;
 }
 
 void Cipher::seal(std::uint64_t counter, ByteView header, std::span<std::uint8_t> body) {

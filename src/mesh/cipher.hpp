@@ -29,6 +29,11 @@ class Cipher {
   std::optional<ByteView> open(std::uint64_t counter, ByteView header, ByteView body,
                                std::span<std::uint8_t> out);
 
+  /// Fetches the key that was used last.
+  void prefetch() const {
+    if (latest_ != nullptr) latest_->prefetch();
+  }
+
  private:
   const identity::Aead& key_for(std::uint64_t counter);
 
@@ -37,9 +42,11 @@ class Cipher {
     std::unique_ptr<identity::Aead> aead;
   };
 
+  const identity::Aead* latest_ = nullptr;  // one of keys_
+  std::uint64_t latest_epoch_ = 0;
+  std::uint64_t newest_epoch_ = 0;  // of an authentic packet
+  std::array<EpochKey, 3> keys_;    // the previous, the present and the next
   Secret secret_;
-  std::array<EpochKey, 3> keys_;  // the previous, the present and the next
-  std::uint64_t newest_epoch_ = 0;
 };
 
 }  // namespace seawall::mesh

@@ -146,6 +146,12 @@ Lane::Remote* Lane::find_relay(Via via, ByteView packet) {
   return shard != nullptr ? shard : main;
 }
 
+void Lane::prefetch(ByteView packet) const {
+  const auto header = wire::take<wire::SealedHeader>(packet);
+  const Remote* from = header ? view_.find({header->session}, {header->from_lane}) : nullptr;
+  if (from != nullptr && from->channel) from->channel->prefetch_for(header->counter);
+}
+
 void Lane::receive(const Endpoint& from, ByteView packet, Instant now) {
   last_received_ = now;
   refresh();

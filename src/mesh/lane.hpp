@@ -39,6 +39,9 @@ class Lane final : public Mesh {
 
   Lane(LaneTables tables, Shell shell, Control* control = nullptr);
 
+  /// With many peers, little of a channel stays in the cache. Call this for each packet of a batch before
+  /// receiving any, so that their misses overlap.
+  void prefetch(ByteView packet) const;
   void receive(const Endpoint& from, ByteView packet, Instant now);
   /// Returns when to call it next, which for an idle lane is never.
   std::optional<Instant> poll(Instant now);

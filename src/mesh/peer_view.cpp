@@ -39,7 +39,10 @@ bool PeerView::read_keys(size_t index) {
     if (key->serial != slot.record.serial || (remote && remote->peer.generation == key->generation)) continue;
     if (remote) ended_.push_back(std::move(remote));
     if (!is_open(key->generation)) continue;
-    remote = std::make_unique<Remote>(slot.record.peer, slot.record.route, slot.record.session, key->secret);
+    remote = std::make_unique<Remote>(Remote{.peer = slot.record.peer,
+                                             .route = slot.record.route,
+                                             .session = slot.record.session,
+                                             .secret = key->secret});
     remote->peer.lane = {static_cast<std::uint8_t>(lane)};
     remote->peer.generation = key->generation;
     new_.push_back(remote->peer.address());
@@ -72,8 +75,10 @@ PeerView::Remote* PeerView::find(SessionId session, LaneId lane) {
 PeerView::Remote* PeerView::find_in(size_t index, LaneId lane) {
   const Slot& slot = slots_[index];
   Remote* remote = lane.value < slot.lanes.size() ? slot.lanes[lane.value].get() : nullptr;
+  if (remote == nullptr) return nullptr;
+  __builtin_prefetch(&remote->alarm);
   const std::uint64_t version = table_.slots[index].version();
-  if (remote == nullptr || remote->record_version == version) return remote;
+  if (remote->record_version == version) return remote;
   if (auto record = table_.slots[index].load(); record && record->serial == slot.record.serial) {
     record->peer.lane = lane;
     record->peer.generation = remote->peer.generation;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include "mesh/channel.hpp"
 #include "mesh/table_writer.hpp"
@@ -12,17 +13,18 @@ namespace seawall::mesh {
 class PeerView {
  public:
   /// One start of another lane.
-  struct Remote {
+  struct alignas(64) Remote {
+    // What each lookup reads comes first.
+    std::uint64_t record_version = 0;
+    std::unique_ptr<Channel> channel;  ///< From its first use.
     Peer peer;
     Route route;
     SessionId session;
-    Secret secret{};
-    std::uint64_t record_version = 0;
-    std::unique_ptr<Channel> channel;  ///< From its first use.
     // The rest is for the lane's own use.
     bool is_busy = false;
     Instant next_flush = Instant::max();
     Instant alarm = Instant::max();  ///< No later than `next_flush`.
+    Secret secret{};
   };
 
   explicit PeerView(LaneTables tables);
@@ -48,9 +50,9 @@ class PeerView {
 
  private:
   struct Slot {
+    absl::InlinedVector<std::unique_ptr<Remote>, 8> lanes;
     SessionRecord record;
     std::uint64_t keys_version = 0;
-    std::vector<std::unique_ptr<Remote>> lanes;
   };
 
   void read_tables();

@@ -25,14 +25,20 @@ class ReplayWindow {
     ++recorded_;
   }
 
+  /// Fetches what the two above will read.
+  void prefetch(std::uint64_t counter) const {
+    __builtin_prefetch(&end_);
+    __builtin_prefetch(reinterpret_cast<const char*>(&seen_) + counter % kSize / 8);
+  }
+
   /// How many packets the sender must have sent, and how many of them arrived.
   [[nodiscard]] std::uint64_t sent_count() const { return end_; }
   [[nodiscard]] std::uint64_t received_count() const { return recorded_; }
 
  private:
-  std::bitset<kSize> seen_;
   std::uint64_t end_ = 0;
   std::uint64_t recorded_ = 0;
+  std::bitset<kSize> seen_;
 };
 
 }  // namespace seawall::mesh

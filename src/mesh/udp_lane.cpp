@@ -39,7 +39,8 @@ Lane::Shell UdpShell::hooks() {
 void UdpShell::receive() {
   const Instant now = Clock::now();
   const bool behind =
-      socket_.receive([&](const Endpoint& from, ByteView packet) { lane_->receive(from, packet, now); });
+      socket_.receive([&](const Endpoint& from, ByteView packet) { lane_->receive(from, packet, now); },
+                      [&](ByteView packet) { lane_->prefetch(packet); });
   lane_->set_behind(behind, now, behind ? Clock::now() - socket_.last_wait() : now);
   if (behind) hurry(loop_, now);
   if (now < next_survey_) return;

@@ -128,15 +128,15 @@ void UdpSocket::flush() {
   outgoing_.clear();
 }
 
-bool UdpSocket::receive(const Handler& handle) {
+bool UdpSocket::receive(const Handler& handle, const Preview& preview) {
   is_turn_over_ = false;
   for (size_t packets = 0; packets < kPacketsInATurn && !is_turn_over_; packets += kReceiveBatch) {
-    if (!receive_batch(handle)) return false;
+    if (!receive_batch(handle, preview)) return false;
   }
   return true;
 }
 
-bool UdpSocket::receive_batch(const Handler& handle) {
+bool UdpSocket::receive_batch(const Handler& handle, const Preview& preview) {
   std::array<Envelope, kReceiveBatch> envelopes;
   std::array<iovec, kReceiveBatch> data;
   std::array<mmsghdr, kReceiveBatch> messages;
@@ -145,8 +145,9 @@ bool UdpSocket::receive_batch(const Handler& handle) {
     messages[i] = envelopes[i].describe(envelopes[i].address.capacity(), {&data[i], 1}, false);
   }
   const int count = ::recvmmsg(fd(), messages.data(), kReceiveBatch, 0, nullptr);
-  for (int i = 0; i < count; ++i)
-    handle(from_asio(envelopes[i].address), {&incoming_[i * kSlotBytes], messages[i].msg_len});
+  const auto packet = [&](int i) { return ByteView(&incoming_[i * kSlotBytes], messages[i].msg_len); };
+  for (int i = 0; i < count; ++i) preview(packet(i));
+  for (int i = 0; i < count; ++i) handle(from_asio(envelopes[i].address), packet(i));
   return count == static_cast<int>(kReceiveBatch);
 }
 

@@ -19,6 +19,7 @@ UniqueFd bind_udp(const Endpoint& local, bool joins = false);
 class UdpSocket {
  public:
   using Handler = std::function<void(const Endpoint& from, ByteView packet)>;
+  using Preview = std::function<void(ByteView packet)>;
 
   explicit UdpSocket(const Endpoint& local);
   explicit UdpSocket(UniqueFd socket);
@@ -31,7 +32,8 @@ class UdpSocket {
   void flush();
 
   /// Handles what has arrived, up to some hundreds of packets, without waiting. True if more may be left.
-  bool receive(const Handler& handle);
+  /// `preview` gets each few packets before `handle` gets the first of them.
+  bool receive(const Handler& handle, const Preview& preview = [](ByteView) {});
   /// For a handler: receive() returns after the few packets that it has already fetched.
   void end_turn() { is_turn_over_ = true; }
   /// How long ago the packet that was received last had arrived, by the wall clock.
@@ -46,7 +48,7 @@ class UdpSocket {
   };
 
   /// Returns whether more may be waiting.
-  bool receive_batch(const Handler& handle);
+  bool receive_batch(const Handler& handle, const Preview& preview);
   [[nodiscard]] size_t train_length(size_t first) const;
 
   UniqueFd fd_;
