@@ -144,6 +144,10 @@ void Dataplane::remove_flow(const packet::Flow& flow) {
   parts_->tables.remove_flow(flow);
 }
 
+void Dataplane::prefetch_flow(const packet::Flow& flow) const {
+  parts_->tables.prefetch_flow(flow);
+}
+
 void Dataplane::set_window(const packet::Flow& flow, std::uint32_t sequence, std::uint32_t acknowledgement) {
   parts_->tables.set_window(flow, sequence, acknowledgement, Clock::now());
 }

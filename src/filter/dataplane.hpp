@@ -109,6 +109,8 @@ class Dataplane {
   /// is not to a service.
   bool add_flow(const packet::Flow& flow);
   void remove_flow(const packet::Flow& flow);
+  /// Speeds up either, if it follows soon. Only the loop's thread may call it.
+  void prefetch_flow(const packet::Flow& flow) const;
   /// For a second or two, the flow's segments that are far from these numbers are dropped, but for a few, and
   /// use up none of its limits. Any thread may call it.
   void set_window(const packet::Flow& flow, std::uint32_t sequence, std::uint32_t acknowledgement);

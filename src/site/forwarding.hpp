@@ -16,6 +16,7 @@ class Forwarding final : flows::Edge {
  private:
   bool add_flow(const packet::Flow& flow) override { return dataplane_.add_flow(flow); }
   void remove_flow(const packet::Flow& flow) override { dataplane_.remove_flow(flow); }
+  void prefetch_flow(const packet::Flow& flow) const override { dataplane_.prefetch_flow(flow); }
   void set_window(const packet::Flow& flow, flows::Position position) override {
     dataplane_.set_window(flow, position.received, position.sent);
   }

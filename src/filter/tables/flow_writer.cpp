@@ -31,6 +31,13 @@ void FlowWriter::remove(uint64_t entry) {
   --size_;
 }
 
+void FlowWriter::prefetch(uint64_t entry) const {
+  const FlowSketch sketch(geometry(), entry);
+  __builtin_prefetch(&cell(sketch), 1);
+  for (uint32_t other = 0; other < 1U << geometry().sketch_shift; ++other)
+    __builtin_prefetch(&memory_.lines(geometry().flows)[sketch.home() ^ other], 1);
+}
+
 uint32_t FlowWriter::bits_of_flows_from(uint32_t home) const {
   const Line& line = memory_.lines(geometry().flows)[home];
   uint32_t bits = 0;

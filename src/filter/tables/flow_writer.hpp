@@ -15,6 +15,8 @@ class FlowWriter {
   /// Takes a flow_entry(). False if it is new and there is no room.
   bool add(uint64_t entry);
   void remove(uint64_t entry);
+  /// Fetches the lines that either would wait for.
+  void prefetch(uint64_t entry) const;
 
   [[nodiscard]] uint32_t size() const { return size_; }
   [[nodiscard]] uint32_t capacity() const { return capacity_; }

@@ -109,6 +109,11 @@ bool Tables::add_flow(const packet::Flow& flow) {
   return true;
 }
 
+void Tables::prefetch_flow(const packet::Flow& flow) const {
+  if (const auto service = service_index({ip_address_of(flow.service), flow.service_port}))
+    flows_.prefetch(entry_of(flow, *service));
+}
+
 void Tables::set_window(const packet::Flow& flow, uint32_t sequence, uint32_t acknowledgement, Instant now) {
   Window(state(), flow).set(sequence, acknowledgement, to_nanoseconds(now));
   store(state().windows_until_ns, to_nanoseconds(now + 2s));

@@ -45,6 +45,7 @@ class Tables {
 
   bool add_flow(const packet::Flow& flow);
   void remove_flow(const packet::Flow& flow);
+  void prefetch_flow(const packet::Flow& flow) const;
   void set_window(const packet::Flow& flow, uint32_t sequence, uint32_t acknowledgement, Instant now);
   [[nodiscard]] uint32_t flow_count() const { return flows_.size(); }
   [[nodiscard]] uint32_t flow_capacity() const { return flows_.capacity(); }

@@ -15,6 +15,8 @@ class Edge {
   /// False if the filter has no room.
   virtual bool add_flow(const packet::Flow& flow) = 0;
   virtual void remove_flow(const packet::Flow& flow) = 0;
+  /// One of those two will soon be called for the flow.
+  virtual void prefetch_flow(const packet::Flow& /*flow*/) const {}
   /// The filter should charge the flow only for segments near this position. Threads call it side by side.
   virtual void set_window(const packet::Flow& /*flow*/, Position /*position*/) {}
   /// Says how many of the flows belong to gateways that are gone. Those have room of their own, and the

@@ -1,5 +1,6 @@
 #include "flows/site/site_logic.hpp"
 
+#include "flows/directory/changes.hpp"
 #include "flows/directory/copies.hpp"
 #include "flows/segments.hpp"
 #include "mesh/capabilities.hpp"
@@ -9,6 +10,8 @@ namespace {
 
 /// How long a starting site waits for gateways that do not answer.
 constexpr Duration kRollCall = 3s;
+/// Of an update's changes. The filter's lines for more would not stay in the cache.
+constexpr size_t kMostPrefetchedBytes = 16 << 10;
 
 }  // namespace
 
@@ -64,9 +67,13 @@ void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView paylo
 
 void SiteLogic::handle_directory(const mesh::Peer& from, const v1::DirectoryMessage& message, Instant now) {
   give_copy(mesh_, from.id, directory(), message, now);
+  const Update& update = message.update();
+  // The cache misses then overlap, and the forwarding threads do not wait for them.
+  for (const Change& change :
+       read_changes(std::string_view(update.changes()).substr(0, kMostPrefetchedBytes)))
+    edge_.prefetch_flow(change.flow);
   const auto lock = flows_.lock();
   subscriber_.handle(from, message, now);
-  const Update& update = message.update();
   if (update.has_keys() || update.ends_snapshot() || update.has_ended_ms_ago()) refresh(now);
 }
 
