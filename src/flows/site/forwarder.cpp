@@ -48,6 +48,7 @@ void Forwarder::handle_packet(const filter::CleanPacket& packet, Instant now) {
                  {Frame::Kind::too_big, packet.link, packet.ip});
     return;
   }
+  recent_.prefetch(packet.flow);  // while the directory is searched
   const auto segment = packet::parse_tcp(packet.ip);
   if (!segment) return;
   const bool has_cookie = packet.verdict == filter::Verdict::handshake;

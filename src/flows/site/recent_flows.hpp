@@ -47,6 +47,11 @@ class RecentFlows {
     if (!sighting.sent || is_after(end_of(reply), *sighting.sent)) sighting.sent = end_of(reply);
   }
 
+  void prefetch(const packet::Flow& flow) const {
+    newer_.prefetch(flow);
+    older_.prefetch(flow);
+  }
+
   /// Call before any other use.
   void tick(Instant now) {
     if (now < next_turn_) return;
