@@ -2,10 +2,9 @@
 // an IPv4 flow takes 16 bytes and not 48.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 
+#include "flows/directory/paged_map.hpp"
 #include "packet/address.hpp"
 
 namespace seawall::flows {
@@ -68,8 +67,8 @@ class FlowCookies {
   bool operator==(const FlowCookies&) const = default;
 
  private:
-  absl::flat_hash_map<packet::Ipv4Flow, std::uint32_t> ipv4_;
-  absl::flat_hash_map<packet::Flow, std::uint32_t> ipv6_;
+  PagedMap<packet::Ipv4Flow, std::uint32_t> ipv4_;
+  PagedMap<packet::Flow, std::uint32_t> ipv6_;
 };
 
 }  // namespace seawall::flows

@@ -2,10 +2,9 @@
 // It knows flows only by a digest and runs only by a tag, so it may name too many runs, but never too few.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
 
+#include "flows/directory/paged_map.hpp"
 #include "mesh/mesh.hpp"
 #include "packet/address.hpp"
 
@@ -51,8 +50,8 @@ class HolderIndex {
   /// A run's tag is its highest bits, which are random.
   static constexpr int kTagBits = 8;
   static constexpr int kTagShift = 64 - kTagBits;
-  /// They grow one at a time, since forwarding waits meanwhile.
-  static constexpr size_t kParts = 64;
+  /// They grow one at a time, since forwarding waits meanwhile. With more, none would fill a huge page.
+  static constexpr size_t kParts = 16;
 
   struct Holders {
     std::uint32_t count : 32 - kTagBits = 0;
@@ -64,7 +63,7 @@ class HolderIndex {
     return {hash % kParts, hash >> 32};
   }
 
-  std::array<absl::flat_hash_map<std::uint32_t, Holders>, kParts> parts_;
+  std::array<PagedMap<std::uint32_t, Holders>, kParts> parts_;
 };
 
 }  // namespace seawall::flows
