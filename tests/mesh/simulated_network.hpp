@@ -54,6 +54,7 @@ class SimulatedNetwork {
     const auto& lanes = hosts_.at(packet.to).lanes;
     const auto guest = lanes.find(packet.bytes[wire::kLaneOffset]);
     Lane& lane = guest == lanes.end() ? (*this)[packet.to] : *guest->second.lane;
+    lane.prefetch(packet.bytes);
     lane.receive(hosts_.at(packet.from).endpoint, packet.bytes, now);
   }
 
