@@ -62,7 +62,7 @@ void ShardEnd::resume(Connection state, UniqueFd application) {
   state.mutable_proxy()->set_service(services[connection->caller.service].name);
   shard_.resume(
       connection->id.value, connection->caller.client,
-      std::make_unique<ClientTransport>(shard_.poller(), std::move(connection->tcp), connection->caller.site),
+      std::make_unique<ClientTransport>(shard_.intake(), std::move(connection->tcp), connection->caller.site),
       state.proxy(), std::move(application));
 }
 

@@ -9,6 +9,9 @@ using proxy::Io;
 
 namespace {
 
+/// Longer than the pause by which the proxy tells a client that asks again at once.
+constexpr Duration kPause = 50ms;
+
 /// Gives the kernel every connection whose client sends anything, until it next comes to rest. Turn it on
 /// only to test that path with clients that would stay on the fast one. It gains nothing else, and costs CPU
 /// and descriptors (journal/decisions/lab/testing-the-kernels-tcp.md).
@@ -20,11 +23,22 @@ bool prefers_kernel() {
 
 }  // namespace
 
-ClientTransport::ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection,
+ClientTransport::ClientTransport(Intake& intake, std::unique_ptr<flows::TcpConnection> connection,
                                  config::NodeId site)
-    : Transport(poller), connection_(std::move(connection)), site_(site) {
+    : Transport(intake.poller()), intake_(intake), connection_(std::move(connection)), site_(site) {
   connection_->set_user(*this);
   if (!connection_->unread().empty()) poller_.enqueue(*this);  // a handshake must wait for its turn
+}
+
+// Such a client would pay the intake's wait at each step, and seem more patient than it is.
+bool ClientTransport::is_in_conversation() const {
+  return Clock::now() - last_active_ < connection_->round_trip() + kPause;
+}
+
+void ClientTransport::on_news() {
+  const bool is_new_request =
+      !connection_->unread().empty() && !ranks_as_handshake() && !is_in_conversation();
+  is_new_request ? intake_.add(*this) : poller_.enqueue(*this);
 }
 
 void ClientTransport::on_socket(UniqueFd given) {
@@ -46,6 +60,8 @@ Io ClientTransport::read(std::span<char> into, size_t& count) {
   if (count > 0) {
     std::memcpy(into.data(), unread.data(), count);
     connection_->consume(count);
+    is_past_handshake_ = !ranks_as_handshake();
+    if (is_past_handshake_) last_active_ = Clock::now();
     if (prefers_kernel()) connection_->hand_over(Clock::now());
     return Io::done;
   }
@@ -55,7 +71,9 @@ Io ClientTransport::read(std::span<char> into, size_t& count) {
 }
 
 Io ClientTransport::write(std::string_view bytes, size_t& count) {
-  count = kernel_ ? 0 : connection_->write(as_bytes(bytes), Clock::now());
+  const Instant now = Clock::now();
+  if (is_past_handshake_) last_active_ = now;
+  count = kernel_ ? 0 : connection_->write(as_bytes(bytes), now);
   if (kernel_) return kernel_->write(bytes, count);  // which that write may have made
   if (count > 0) return Io::done;
   return connection_->was_reset() ? Io::failed : Io::blocked;

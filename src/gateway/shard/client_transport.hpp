@@ -4,14 +4,14 @@
 #include <memory>
 
 #include "flows/shard_end.hpp"
+#include "gateway/shard/intake.hpp"
 #include "proxy/io/socket_transport.hpp"
 
 namespace seawall::gateway {
 
-class ClientTransport final : public proxy::Transport, flows::TcpConnection::User {
+class ClientTransport final : public proxy::Transport, flows::TcpConnection::User, Intake::Waiter {
  public:
-  ClientTransport(proxy::Poller& poller, std::unique_ptr<flows::TcpConnection> connection,
-                  config::NodeId site);
+  ClientTransport(Intake& intake, std::unique_ptr<flows::TcpConnection> connection, config::NodeId site);
 
   proxy::Io read(std::span<char> into, size_t& count) override;
   proxy::Io write(std::string_view bytes, size_t& count) override;
@@ -33,13 +33,18 @@ class ClientTransport final : public proxy::Transport, flows::TcpConnection::Use
   [[nodiscard]] std::uint32_t site() const override { return site_.value; }
 
  private:
-  void on_news() override { poller_.enqueue(*this); }
+  void on_news() override;
+  void on_intake() override { poller_.enqueue(*this); }
   void on_socket(UniqueFd given) override;
   void on_socket_retired() override;
+  [[nodiscard]] bool is_in_conversation() const;
 
+  Intake& intake_;
   std::unique_ptr<flows::TcpConnection> connection_;
   std::unique_ptr<proxy::SocketTransport> kernel_;
+  Instant last_active_;  // since the handshake, which the first request follows at once
   config::NodeId site_;
+  bool is_past_handshake_ = false;
   bool is_shut_down_ = false;
   bool is_narrow_ = false;
 };

@@ -55,7 +55,7 @@ void run_shard() {
   const auto accept = [&](flows::Connection connection) {
     shard.accept(
         connection.id.value, connection.caller.client, connection.caller.service,
-        std::make_unique<ClientTransport>(shard.poller(), std::move(connection.tcp), connection.caller.site));
+        std::make_unique<ClientTransport>(shard.intake(), std::move(connection.tcp), connection.caller.site));
   };
   UniqueFd spent_cookies = std::move(node.channel().await(ipc::Subject::flows).descriptors.at(0));
   tunnel.emplace(node.loop(), node.mesh(), node.config(), std::move(spent_cookies),

@@ -2,6 +2,7 @@
 
 #include "gateway/orders.pb.h"
 #include "gateway/partners.hpp"
+#include "ledger/claim/owner.hpp"
 #include "proxy/descriptor_budget.hpp"
 #include "proxy/keys/stored_answer.hpp"
 #include "proxy/parked.pb.h"
@@ -35,6 +36,9 @@ Shard::Shard(node::ShardNode& node, std::function<void(std::uint64_t flow)> on_c
                    [this](const proxy::wire::BodyTrial& wanted) {
                      node_.channel().send(ipc::Subject::body_trials, wanted.SerializeAsString());
                    }}),
+      intake_(node.loop(), server_.poller(), std::bind_front(&Shard::intake_period, this),
+              // Outcomes wait for the next batch's claims, which may be a turn late.
+              [this] { ledger_.flush(intake_period().most * 3 / 2); }),
       reporter_(node.loop(), [this](Instant) { report(); }) {
   ipc::Message briefing = node.channel().await(ipc::Subject::proxy);
   server_.join(std::move(briefing.descriptors.at(0)), node.id().index, node.config().gateway.workers);
@@ -60,6 +64,12 @@ void Shard::obey(const ipc::Message& message) {
   for (const auto& trial : orders.body_trials()) server_.on_trial(trial);
 }
 
+IntakePeriod Shard::intake_period() const {
+  const Duration wait = round_trip(node_.loop());
+  const Duration flush = ledger::flush_period(node_.shard_count() * node_.config().gateways().size());
+  return IntakePeriod::of(wait, stretched(flush, wait));
+}
+
 bool Shard::is_protected(const IpAddress& source) const {
   return is_partner(source, partners_, node_.config().gateway);
 }
@@ -73,6 +83,7 @@ bool Shard::serves(size_t service) const {
 }
 
 bool Shard::admit(const IpAddress& client, size_t service) {
+  admission_.note_handshake_lag(poller().handshake_lag());
   const bool has_room = server_.connections() < most_connections_ && admission_.has_room();
   const bool admitted =
       serves(service) && has_room && !server_.is_closing() &&

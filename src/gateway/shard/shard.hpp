@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/crowding.hpp"
+#include "gateway/shard/intake.hpp"
 #include "gateway/shard/request_admitter.hpp"
 #include "proxy/worker/server.hpp"
 #include "rollout/partners.hpp"
@@ -23,6 +24,7 @@ class Shard {
   void spare(const std::vector<std::uint64_t>& flows, Instant until);
   /// For those transports.
   proxy::Poller& poller() { return server_.poller(); }
+  Intake& intake() { return intake_; }
 
   // For a hand-over.
 
@@ -38,6 +40,7 @@ class Shard {
 
  private:
   void obey(const ipc::Message& message);
+  [[nodiscard]] IntakePeriod intake_period() const;
   [[nodiscard]] bool is_protected(const IpAddress& source) const;
   [[nodiscard]] bool serves(size_t service) const;
   void count_refusal(const IpAddress& client, bool has_room);
@@ -56,6 +59,7 @@ class Shard {
   detour::Router router_;
   RequestAdmitter admitter_;
   proxy::Server server_;
+  Intake intake_;
   Timer reporter_;
 };
 
