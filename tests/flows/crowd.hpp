@@ -69,6 +69,7 @@ class Crowd {
       std::erase_if(busy_, [this](std::uint32_t index) { return !run_timer(index); });
       const Instant began = Clock::now();
       const std::vector<packet::Flow> hopeless = watch_.tick(now_, settings_.idle_share);
+      router_.end_tick();
       time_in_watch += Clock::now() - began;
       for (const packet::Flow& flow : hopeless) give_up(flow.client.v4(), counts.reset);
       for (; !post_.letters.empty(); post_.letters.pop_front()) deliver(post_.letters.front());

@@ -331,7 +331,8 @@ void ConnectionTable::send(const packet::TcpPacket& segment, ByteView ip, Instan
     if (!state.tracker.client_has_room()) vouch_for_reader(flow, state, now);
   }
   if (reporter_.is_published(state.id)) {
-    router_.reply(state.way, ip);
+    const bool is_delayed_ack = is_in_tcp_tick_ && segment.flags == packet::kAck && segment.payload.empty();
+    router_.reply(state.way, ip, is_delayed_ack ? Urgency::soon : Urgency::now);
   } else if (held_.size() < kMostHeld) {
     held_.push_back({state.id, state.way, Bytes(ip.begin(), ip.end())});
   }
@@ -385,7 +386,9 @@ void ConnectionTable::help_stranded(Instant now) {
 
 void ConnectionTable::tick(Instant now, double idle_share) {
   router_.reconsider(now);
+  is_in_tcp_tick_ = true;
   tcp_.tick(now);
+  is_in_tcp_tick_ = false;
   for (const packet::Flow& flow : stalls_.tick(now, idle_share)) abort(flow, now);
   help_stranded(now);
   const auto revisit_due = [this, now](auto& reminders, auto revisit) {
@@ -397,6 +400,7 @@ void ConnectionTable::tick(Instant now, double idle_share) {
   revisit_due(silent_reminders_, &ConnectionTable::revisit_silent);
   revisit_due(contested_reminders_, &ConnectionTable::revisit_contested);
   closed_.tick(now);
+  router_.end_tick();
 }
 
 std::optional<Duration> ConnectionTable::revisit_silent(const Reminder& reminder, Instant now) {

@@ -139,6 +139,7 @@ class ConnectionTable {
   FlowId last_id_;
   std::vector<Held> held_;
   Counts counts_;
+  bool is_in_tcp_tick_ = false;
 };
 
 }  // namespace seawall::flows

@@ -68,7 +68,7 @@ void ReplyRouter::throttle(WayIn way, const packet::Flow& flow, Position positio
                segment_to_client(flow, packet::kAck, position.sent, position.received));
 }
 
-void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
+void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip, Urgency urgency) {
   const packet::Flow ends = ends_of(ip);
   const announce::Families family = ends.client.is_v4() ? announce::kIpv4 : announce::kIpv6;
   if (loss_towards(way.site) > kTolerableLoss || is_dead_end(way, family)) {
@@ -76,11 +76,12 @@ void ReplyRouter::send(Frame::Kind kind, WayIn way, ByteView ip) {
     if (is_new) entry->second = stand_in_for(way, family);
     if (entry->second != way.site) way = {entry->second, kAnyLink};
   }
-  send_to_site(kind, way, ends, ip);
+  send_to_site(kind, way, ends, ip, urgency);
 }
 
-void ReplyRouter::send_to_site(Frame::Kind kind, WayIn way, const packet::Flow& ends, ByteView ip) {
-  send_frame(mesh_, lane_of(mesh_, carrier_of(way.site), ends), {kind, way.link, ip});
+void ReplyRouter::send_to_site(Frame::Kind kind, WayIn way, const packet::Flow& ends, ByteView ip,
+                               Urgency urgency) {
+  outbox_.send(lane_of(mesh_, carrier_of(way.site), ends), {kind, way.link, ip}, urgency);
 }
 
 bool ReplyRouter::is_dead_end(WayIn way, announce::Families family) const {

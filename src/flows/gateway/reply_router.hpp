@@ -6,7 +6,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "flows/allowance.hpp"
-#include "flows/tunnel.hpp"
+#include "flows/gateway/outbox.hpp"
 
 namespace seawall::flows {
 
@@ -28,9 +28,13 @@ class ReplyRouter {
 
   /// Returns the site for which `sender`, its daemon or its standby, carries the traffic.
   mesh::NodeId note_sender(mesh::NodeId sender);
-  void reply(WayIn way, ByteView ip) { send(Frame::Kind::reply, way, ip); }
+  void reply(WayIn way, ByteView ip, Urgency urgency = Urgency::now) {
+    send(Frame::Kind::reply, way, ip, urgency);
+  }
   /// Has a site tell the client that `missing`, a segment of its own, did not arrive.
-  void nudge(WayIn way, ByteView missing) { send(Frame::Kind::nudge, way, missing); }
+  void nudge(WayIn way, ByteView missing, Urgency urgency = Urgency::now) {
+    send(Frame::Kind::nudge, way, missing, urgency);
+  }
   void disown(WayIn way, ByteView ip);
   /// Has that very site hold the flow to what its progress earns.
   void throttle(WayIn way, const packet::Flow& flow, Position position);
@@ -41,6 +45,8 @@ class ReplyRouter {
   [[nodiscard]] bool is_short_of_cpu(mesh::NodeId site) const { return shortages_.contains(site); }
   /// Call a few times a second.
   void reconsider(Instant now);
+  /// Call after each of the shard's ticks.
+  void end_tick() { outbox_.end_tick(); }
 
  private:
   struct Served {
@@ -48,8 +54,9 @@ class ReplyRouter {
     Instant reported;
   };
 
-  void send(Frame::Kind kind, WayIn way, ByteView ip);
-  void send_to_site(Frame::Kind kind, WayIn way, const packet::Flow& ends, ByteView ip);
+  void send(Frame::Kind kind, WayIn way, ByteView ip, Urgency urgency);
+  void send_to_site(Frame::Kind kind, WayIn way, const packet::Flow& ends, ByteView ip,
+                    Urgency urgency = Urgency::now);
   [[nodiscard]] bool is_dead_end(WayIn way, announce::Families family) const;
   [[nodiscard]] mesh::NodeId carrier_of(mesh::NodeId site) const;
   [[nodiscard]] double loss_towards(mesh::NodeId site) const;
@@ -57,6 +64,7 @@ class ReplyRouter {
 
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
+  Outbox outbox_{mesh_};
   absl::flat_hash_map<std::pair<WayIn, announce::Families>, mesh::NodeId> stand_ins_;
   absl::flat_hash_map<WayIn, Served> exits_;  // Of the sites whose transits lack one of our families.
   absl::flat_hash_set<mesh::NodeId> with_standby_;

@@ -231,11 +231,11 @@ void StallWatch::visit_doubted(Instant now, Duration elapsed) {
     }
     count_lost_probe(*state, now);
     const bool cut_off = is_cut_off(*state, now);
-    if (cut_off) nudge(next.flow, *state, any_way_out(*state), 1);
+    if (cut_off) nudge(next.flow, *state, any_way_out(*state), 1, Urgency::soon);
     // A flow with a rival ends unless its client answers, so one lost probe must not decide that.
     const bool is_asked_again =
         state->unanswered_since && (state->rival != FlowState::Rival::none || needs_slow_probe(*state, now));
-    if (state->probe == FlowState::Probe::due || is_asked_again) probe(next.flow, *state, now);
+    if (state->probe == FlowState::Probe::due || is_asked_again) probe(next.flow, *state, now, Urgency::soon);
     if (cut_off || (state->unanswered_since && silence_of(*state, now) < kLongestSilence))
       enqueue(next.flow, *state, now);
   }
@@ -328,7 +328,7 @@ WayIn StallWatch::other_way_out(const FlowState& state, Instant now) const {
   return {sound_sites_[packet::stir(counts_.probes) % sound_sites_.size()]};
 }
 
-void StallWatch::probe(const packet::Flow& flow, FlowState& state, Instant now) {
+void StallWatch::probe(const packet::Flow& flow, FlowState& state, Instant now, Urgency urgency) {
   --budget_;
   ++counts_.probes;
   state.probe = FlowState::Probe::sent;
@@ -338,7 +338,7 @@ void StallWatch::probe(const packet::Flow& flow, FlowState& state, Instant now) 
   state.probed_by_any_link = silence_of(state, now) >= kAnswerTime && !state.probed_by_any_link;
   state.unanswered_since = state.unanswered_since.value_or(now);
   router_.reply(state.probed_by_any_link ? other_way_out(state, now) : state.way,
-                probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()));
+                probe_with_a_byte(flow, state.tracker.acknowledged() - 1, state.tracker.received()), urgency);
 }
 
 void StallWatch::unwind(const packet::Flow& flow, FlowState& state, int doublings) {
@@ -346,13 +346,14 @@ void StallWatch::unwind(const packet::Flow& flow, FlowState& state, int doubling
   nudge(flow, state, state.way, std::exchange(state.is_unwound, true) ? doublings : kMostDoublings);
 }
 
-void StallWatch::nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times) {
+void StallWatch::nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times,
+                       Urgency urgency) {
   // A program that has yet to ask how its connect() went would be told of the error.
   if (!state.tracker.client_has_sent() || router_.is_short_of_cpu(state.way.site)) return;
   const Bytes missing = segment_from_client(flow, packet::kAck, state.tracker.received());
   budget_ -= times;
   counts_.nudges += times;
-  while (times-- > 0) router_.nudge(way, missing);
+  while (times-- > 0) router_.nudge(way, missing, urgency);
 }
 
 }  // namespace seawall::flows

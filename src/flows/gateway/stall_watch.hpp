@@ -84,7 +84,7 @@ class StallWatch {
   /// A flow that is being nudged has all the help there is, and a probe can only show that it needs none.
   static constexpr std::uint64_t kSlicesOfTheNudged = 3 * kSlices;
 
-  template <FlowState::Hook FlowState::* hook>
+  template <FlowState::Hook FlowState::*hook>
   using List =
       boost::intrusive::list<FlowState, boost::intrusive::member_hook<FlowState, FlowState::Hook, hook>,
                              boost::intrusive::constant_time_size<false>>;
@@ -119,10 +119,11 @@ class StallWatch {
   void help(const Visit& visit, FlowState& state, Instant now);
   void note_loss(FlowState& state);
   void count_lost_probe(FlowState& state, Instant now);
-  void probe(const packet::Flow& flow, FlowState& state, Instant now);
+  void probe(const packet::Flow& flow, FlowState& state, Instant now, Urgency urgency = Urgency::now);
   /// Undoes so many doublings or, the first time in a stall, all.
   void unwind(const packet::Flow& flow, FlowState& state, int doublings);
-  void nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times);
+  void nudge(const packet::Flow& flow, const FlowState& state, WayIn way, int times,
+             Urgency urgency = Urgency::now);
 
   const mesh::Mesh& mesh_;
   FlowStates& flows_;
