@@ -27,8 +27,7 @@ TEST(ClientTransport, KeepsAWakeUpThatItsRetiredSocketOwed) {
   proxy::Poller poller;
   proxy::Fiber fiber;
   Loop loop;
-  Intake intake(
-      loop, poller, [] { return IntakePeriod(); }, [] {});
+  Intake intake(loop, poller, [] { return IntakePeriod(); }, [] {});
   ClientTransport transport(intake, std::move(connection), {});
   transport.attach(&fiber);
   opened.hand_over(now);

@@ -332,7 +332,9 @@ void ConnectionTable::send(const packet::TcpPacket& segment, ByteView ip, Instan
   }
   if (reporter_.is_published(state.id)) {
     const bool is_delayed_ack = is_in_tcp_tick_ && segment.flags == packet::kAck && segment.payload.empty();
-    router_.reply(state.way, ip, is_delayed_ack ? Urgency::soon : Urgency::now);
+    // An ended flow may be forgotten meanwhile, and an empty shard seldom ticks.
+    const bool can_wait = is_delayed_ack && !state.tracker.has_ended();
+    router_.reply(state.way, ip, can_wait ? Urgency::soon : Urgency::now);
   } else if (held_.size() < kMostHeld) {
     held_.push_back({state.id, state.way, Bytes(ip.begin(), ip.end())});
   }

@@ -84,7 +84,7 @@ class StallWatch {
   /// A flow that is being nudged has all the help there is, and a probe can only show that it needs none.
   static constexpr std::uint64_t kSlicesOfTheNudged = 3 * kSlices;
 
-  template <FlowState::Hook FlowState::*hook>
+  template <FlowState::Hook FlowState::* hook>
   using List =
       boost::intrusive::list<FlowState, boost::intrusive::member_hook<FlowState, FlowState::Hook, hook>,
                              boost::intrusive::constant_time_size<false>>;
