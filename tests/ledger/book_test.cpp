@@ -4,6 +4,7 @@
 
 #include "tests/ledger/fake_store.hpp"
 #include "tests/ledger/mesh_shape.hpp"
+#include "tests/support/open_bug.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -121,6 +122,17 @@ TEST_F(BookTest, AnOutcomeThatWasDatedLateYieldsToItsKeysNextUse) {
     book->apply({.key = key, .owner_run = 1, .state = state}, "second", Via::owner);
     EXPECT_EQ(leading_attempt(book->attempts(key))->owner_run, 1);
   }
+}
+
+TEST_F(BookTest, AnOutcomeThatIsReadAfterItsKeysNextUseDoesNotReplaceThat) {
+  test::OpenBug bug("a voter dates an owner's update by when it reads it");
+  book->apply({.owner_run = 1}, "", Via::owner);
+  pass(100min);
+  book->apply({.owner_run = 2, .time_s = 35 * 60, .state = State::answered}, "second", Via::log);
+  book->apply({.owner_run = 1, .state = State::answered}, "first", Via::owner);
+  const Attempt* leading = leading_attempt(book->attempts({}));
+  ASSERT_NE(leading, nullptr);
+  bug.expect_at_most("wrong responses", leading->owner_run == 2 ? 0 : 1, 0, 1);
 }
 
 TEST_F(BookTest, ALateFailureDoesNotPassForItsKeysNextUse) {

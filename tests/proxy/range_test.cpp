@@ -92,6 +92,24 @@ TEST_P(Ranges, ASmallBodyThatIsMaskedComesWhole) {
   expect_piece("nothing to hide", 3, 9);
 }
 
+TEST_P(Ranges, ASmallBodyThatStallsComesWhole) {
+  const auto has_begun = std::make_shared<std::atomic<bool>>(false);
+  application.handle([has_begun](Peer& peer, const Answer&) {
+    const std::string text = answer_text(206, "one\ntwo\n10.20.1.23\n",
+                                         "Content-Type: text/plain\r\nContent-Range: bytes 0-18/19\r\n");
+    const size_t pause_at = text.find("two");
+    return peer.send(text.substr(0, pause_at)) && eventually([&] { return has_begun->load(); }) &&
+           peer.send(text.substr(pause_at));
+  });
+  Peer client = connect();
+  client.send("GET / HTTP/1.1\r\nHost: pay.example\r\nRange: bytes=16-\r\n\r\n");
+  client.receive();
+  *has_begun = true;
+  const Answer answer = client.read_answer().value();
+  EXPECT_EQ(answer.head.status, 200);
+  EXPECT_TRUE(answer.body.starts_with("one\ntwo\n0")) << answer.body;
+}
+
 TEST_P(Ranges, AMethodThatWritesGetsNoPiece) {
   serve("10.20.1.23");
   for (const char* method : {"POST", "PUT"}) EXPECT_EQ(get("bytes=0-4", "identity", method).head.status, 502);

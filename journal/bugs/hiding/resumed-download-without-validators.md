@@ -8,6 +8,6 @@
 
 **Cost.** In a longer response to a GET, a link to the application is zeroed and not pointed at the service. A chunked response to a GET is copied once, up to 16 KiB.
 
-**Still open.** A server that stalls for a second within a small file can get a padded range out before the address is seen.
+**A gap in that fix.** If a server stalled for a second within a small file, a padded range left before the address was seen. A small body that cannot be held to its end now comes whole too.
 
-**Tests.** `Bodies.SoDoesOneWhoseServerDoesNotSayThatItCanBe`, `Ranges.ASmallBodyThatIsMaskedComesWhole`.
+**Tests.** `Bodies.SoDoesOneWhoseServerDoesNotSayThatItCanBe`, `Ranges.ASmallBodyThatIsMaskedComesWhole`, `Ranges.ASmallBodyThatStallsComesWhole`.

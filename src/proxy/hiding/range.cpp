@@ -233,6 +233,10 @@ void Range::end_skipping() {
   if (std::exchange(is_counted_, false)) far_ranges_.end_skipping();
 }
 
+bool Range::is_of_small_body() const {
+  return is_whole_ && total_ <= kSmallBodyBytes;
+}
+
 void Range::give_up() {
   sent_bytes_.reset();
   end_skipping();
@@ -279,8 +283,7 @@ void Range::cut(std::string& part) {
 }
 
 void Range::cut(Answer& answer, bool is_all) {
-  // Its masks may have had other lengths when the client got the rest.
-  if (is_all && is_whole_ && total_ <= kSmallBodyBytes && answer.head.find(kReplacedField) != nullptr) return;
+  if (is_all && is_of_small_body() && answer.head.find(kReplacedField) != nullptr) return;
   if (is_all && is_whole_) total_ = *sent_bytes_ = answer.body.size();
   describe(answer.head);
   cut(answer.body);

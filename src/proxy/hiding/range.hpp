@@ -31,6 +31,9 @@ class Range {
   [[nodiscard]] bool ends_within(size_t bytes) const { return cuts() && at_ + bytes >= wanted().end; }
   /// Whether they would, and the rest is too long to be read for the connection's sake.
   [[nodiscard]] bool can_stop_after(size_t bytes) const;
+  /// Masks may change such a body's length, so a part of it can leave only once all of it is known to be
+  /// clean.
+  [[nodiscard]] bool is_of_small_body() const;
   /// The client gets the whole body after all, as it may.
   void give_up();
 

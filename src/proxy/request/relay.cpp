@@ -307,7 +307,7 @@ Task<std::optional<Trouble>> Relay::relay_in_parts(Policy& policy) {
   Parser& parser = call_.answer();
   copy_.head = head_;
   describe_changes(copy_.head);
-  if (!body_->keeps_places()) range_.give_up();
+  if (!body_->keeps_places() || range_.is_of_small_body()) range_.give_up();
   std::optional<std::uint64_t> length;
   if (range_.cuts()) {
     length = range_.describe(copy_.head);
