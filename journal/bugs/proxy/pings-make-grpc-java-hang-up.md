@@ -8,6 +8,6 @@
 
 **Not taken.** Leaving a PING out, which would leave the request unconfirmed and hold up those behind it.
 
-**Cost.** A new connection after each call that is answered ahead of its PING.
+**Cost.** A new connection after each call that is answered ahead of its PING. Ordinary calls are not: during 400 of them, grpc-go, grpc-java and grpcio accepted 12, 14 and 51 connections, against 12, 14 and 52 before.
 
 **Test.** `Http2Steps.NoRequestFollowsACallWhosePingMayCountAgainstTheConnection`. The tester's case now loses 0 of 300.
