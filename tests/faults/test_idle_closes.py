@@ -1,5 +1,7 @@
 """Real servers close their idle connections while payments are on their way."""
+import itertools
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -9,7 +11,7 @@ import pytest
 from rig.client import Pool, tally
 from rig.mesh import Mesh
 from rig.network import spread
-from rig.shell import paced, require, spawn, until
+from rig.shell import paced, require, sh, spawn, until
 from test_application_deploys import logged, start_nginx
 from test_unread_bodies import NODE, ONE_WORKER, SOUND_SERVERS, post_until, reuses, trial_result
 
@@ -52,3 +54,24 @@ def test_a_server_takes_payments_whose_first_byte_comes_ahead(kind):
     require(post_until(mesh, lambda: mesh.ask().status == 200 and trial_result(mesh) == "passed" and reuses(mesh)), "no connection is reused")
     client = mesh.client()
     assert tally([client.ask(key=f"pay-{n}") for n in range(50)]) == {"200": 50}
+
+
+def test_a_connection_that_was_opened_during_a_stall_does_not_keep_payments_waiting():
+    mesh = Mesh(own_applications=True, extra=ONE_WORKER)
+    start_nginx("server { listen 8080; return 200 $connection_requests; }")
+    carrier = spread(["app-a"], 0.001)
+    mesh.up()
+    client, keys = mesh.client(), itertools.count()
+
+    def is_reused(answer):
+        return answer.status == 200 and int(answer.body) > 1
+
+    def pays_without_waiting():
+        answer = client.ask(key=f"pay-{next(keys)}", body=b"", timeout=60)
+        return is_reused(answer) and answer.took < 0.5
+    require(until(lambda: is_reused(client.ask("/", method="GET", timeout=60)), 60, 0.25), "no connection is reused")
+    require(until(lambda: not sh("ss -Htn state established sport = :8080", "app-a").strip(), 60), "one is still open")
+    carrier.send_signal(signal.SIGSTOP)
+    threading.Timer(0.6, carrier.send_signal, [signal.SIGCONT]).start()
+    client.ask("/", method="GET", timeout=60)
+    assert until(pays_without_waiting, 60, 0.05)

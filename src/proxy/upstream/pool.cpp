@@ -24,8 +24,8 @@ constexpr Duration kBetweenPings = 10ms;
 /// this many they are used again, if that server has left another open for kMaxRest longer.
 constexpr size_t kMostStale = 8;
 constexpr Duration kTimeForPing = 100ms;
-/// From a server's last look at an idle connection until its close.
-constexpr Duration kTimeToClose = 1ms;
+/// A longer wait for a close looks whether the first byte's acknowledgement has shown a shorter round trip.
+constexpr Duration kFirstReview = 10ms;
 
 }  // namespace
 
@@ -44,10 +44,6 @@ Task<std::unique_ptr<Stream>> connect_to(Poller& poller, Fiber& fiber, Endpoint 
   stream->attach(&fiber);
   if (co_await stream->handshake(deadline) != Io::done) co_return nullptr;
   co_return stream;
-}
-
-Duration Pool::Link::time_to_hear_close() const {
-  return round_trip * 5 / 4 + kTimeToClose;
 }
 
 Pool::Lease::Lease(Pool& pool, Member& member, Link link)
@@ -173,9 +169,15 @@ Task<> Pool::send_ahead(Fiber& fiber, Member& member, Link& link, const Use& use
   const Lease while_waiting(*this, member, {});
   link.stream->reset_on_close(true);
   if (std::string_view unsent = use.first_byte; link.stream->try_send(unsent) == Io::done) {
-    const Instant until = Clock::now() + link.time_to_hear_close();
-    const Alarm alarm(*use.alarms, fiber, until);
-    while (Clock::now() < until) co_await fiber.wait(until);
+    const Instant sent = Clock::now();
+    for (Duration review = kFirstReview;; review *= 2) {
+      const Duration needed = link.round_trip.time_to_hear_close();
+      const Instant until = sent + std::min(review, needed);
+      const Alarm alarm(*use.alarms, fiber, until);
+      while (Clock::now() < until) co_await fiber.wait(until);
+      if (review >= needed) break;
+      link.round_trip.review(link.stream->socket());
+    }
     link.sent_ahead = use.first_byte.size();
     if (link.stream->is_quiet()) co_return;
   }
@@ -187,7 +189,7 @@ Task<> Pool::try_stale(Fiber& fiber, Member& member, Link& link) {
   Stream& stream = *link.stream;
   stream.attach(&fiber);
   stream.ask_to_confirm_again();
-  const Instant until = Clock::now() + link.round_trip + kTimeForPing;
+  const Instant until = Clock::now() + link.round_trip.time() + kTimeForPing;
   bool has_time = true;
   while (has_time && stream.confirmed_request() != true && !stream.was_ended_by_peer())
     has_time = co_await fiber.wait(until);
@@ -210,6 +212,7 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, U
       link = protocol == Protocol::http2 ? take_resting_http2(member, now)
                                          : take_resting(member, now, sends_ahead);
     link.sent_ahead = 0;
+    if (link.stream && !use.first_byte.empty()) link.round_trip.review(link.stream->socket());
     if (link.is_stale) co_await try_stale(fiber, member, link);
     if (link.stream && sends_ahead) co_await send_ahead(fiber, member, link, use);
     if (!link.stream && !is_too_many(connections() + 1) && (tried.empty() || now < deadline)) {
@@ -223,7 +226,7 @@ Task<> Pool::take(Fiber& fiber, std::optional<Lease>& lease, Instant deadline, U
       link.stream = co_await connect_to(poller_, fiber, member.endpoint,
                                         tls_ ? member.resumption.offer(tls_->new_session()) : nullptr,
                                         protocol, std::max(now + attempt, link.opened + kShortestAttempt));
-      if (link.stream) link.round_trip = link.stream->round_trip();
+      if (link.stream) link.round_trip = RoundTrip(link.stream->round_trip());
     }
     if (link.stream) {
       link.taken = now;

@@ -31,6 +31,7 @@
 #include "proxy/tls/resumption.hpp"
 #include "proxy/upstream/failure_rate.hpp"
 #include "proxy/upstream/lingering.hpp"
+#include "proxy/upstream/round_trip.hpp"
 #include "proxy/worker.pb.h"
 #include "proxy/worker/body_reuse.hpp"
 
@@ -52,13 +53,11 @@ class Pool {
     std::unique_ptr<Stream, Lingering::Closer> stream;
     Instant opened;
     Instant taken;
-    Duration round_trip{};  // of its handshake, since later ones include delayed acknowledgements
+    RoundTrip round_trip;
     size_t sent_ahead = 0;
     bool had_body = false;  // with its last request
     bool is_reused = false;
     bool is_stale = false;  // it has rested for so long that its server may be gone
-
-    [[nodiscard]] Duration time_to_hear_close() const;
   };
 
  public:
@@ -83,8 +82,7 @@ class Pool {
     [[nodiscard]] const Endpoint& application() const { return member_.endpoint; }
     /// How many of the request's bytes have been sent already.
     [[nodiscard]] size_t sent_ahead() const { return link_.sent_ahead; }
-    /// From something being sent until a close from before its arrival would be here.
-    [[nodiscard]] Duration time_to_hear_close() const { return link_.time_to_hear_close(); }
+    [[nodiscard]] Duration time_to_hear_close() const { return link_.round_trip.time_to_hear_close(); }
     [[nodiscard]] BodyGuard guard_for(const Head& request, std::string_view start_of_body,
                                       bool is_long) const;
     /// Call it at an answer's final head. Returns false if the connection will be closed for having had a

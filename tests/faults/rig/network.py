@@ -36,9 +36,12 @@ def heal(host):
 
 
 def spread(hosts, round_trip):
-    """Puts those hosts so many seconds from each other on the backhaul. cut() no longer works on them."""
-    spawn("distance", f"{sys.executable} {Path(__file__).parent}/distance.py {round_trip / 2} {' '.join(hosts)}")
+    """Puts those hosts so many seconds from each other on the backhaul. cut() no longer works on them.
+
+    Returns the process that carries their packets."""
+    carrier = spawn("distance", f"{sys.executable} {Path(__file__).parent}/distance.py {round_trip / 2} {' '.join(hosts)}")
     require(until(lambda: f"far-{hosts[-1]}:" in sh("ip link show master hub"), 20), "the hosts are still near")
+    return carrier
 
 
 def drop(host, match, hook="input"):
