@@ -1,6 +1,6 @@
 #include "ledger/sizing.hpp"
 
-#include "ledger/membership/roster.hpp"
+#include "ledger/membership/seating.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -15,12 +15,13 @@ constexpr double kMemtableBytes = 400e6;
 constexpr double kMemtableBytesPerKey = 250.0 * 2 / 32;
 
 size_t most_ranges(const Seats& seats, NodeId node) {
+  const Seating seating(seats);
   size_t most = 0;
   for (const NodeId down : seats.nodes()) {
     size_t ranges = 0;
     for (Range range = 0; range < kRangeCount; ++range)
       ranges +=
-          std::ranges::count(seats.place(range, [&](NodeId id) { return id == node || id != down; }), node);
+          std::ranges::count(seating.place(range, [&](NodeId id) { return id == node || id != down; }), node);
     most = std::max(most, ranges);
   }
   return most;

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "ledger/membership/placement.hpp"
+#include "ledger/membership/seating.hpp"
 #include "mesh/capabilities.hpp"
 #include "tests/flows/paper_mesh.hpp"
 #include "tests/ledger/mesh_shape.hpp"
@@ -14,22 +14,23 @@ using testing::ElementsAre;
 
 constexpr NodeId kOther{3};
 
-/// The first of 30 gateways, with ids and runs as random as real ones.
+/// Of 30 gateways at rest, with ids and runs as random as real ones.
 Roster roster_at_full_size(std::uint64_t version) {
   Random random(1);
   config::MeshConfig file = mesh_of(3, 10);
-  Healths healths;
   for (config::Origin& origin : file.origins) {
     for (config::Gateway& gateway : origin.gateways) gateway.id = {static_cast<std::uint32_t>(random()) | 1};
   }
-  for (const config::Member* member : file.members()) {
-    Health& health = healths[member->id];
-    health.set_run(random());
-    health.set_willing(true);
-    health.set_wish(hash_of(roster_of(file)));
-    health.mutable_complete()->Resize(kRangeCount, 0);
+  Roster roster = roster_of(file);
+  const Seating seating{Seats(roster)};
+  ByRange<History> histories;
+  for (Range range = 0; range < kRangeCount; ++range) {
+    Term term{{2}, 2};
+    for (const NodeId node : seating.place(range, [](NodeId) { return true; }))
+      term.members.push_back({node, Random(node.value)()});
+    histories[range] = {{2}, {term}};
   }
-  Roster roster = place_ranges({}, {.wish = roster_of(file), .healths = healths}).next.value();
+  set_histories(roster, histories);
   roster.set_version(version);
   return roster;
 }
@@ -100,6 +101,7 @@ TEST(RosterMessage, IsWholeAndASmallPartOfThePlainOne) {
   const RosterMessage message(roster);
   const std::string_view packed = message.for_peer({.capabilities = mesh::kUnpacksRosters});
   EXPECT_LT(packed.size(), message.for_peer({}).size() / 5);
+  std::cout << packed.size() << " SIZE " << message.for_peer({}).size();
   for (const std::string_view form : {packed, message.for_peer({})}) {
     EXPECT_EQ(read_roster(*unwrap(form), 0).news.value().SerializeAsString(), roster.SerializeAsString());
     EXPECT_EQ(read_roster(*unwrap(form), 2).version, 2);

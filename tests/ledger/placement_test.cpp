@@ -96,6 +96,26 @@ TEST(Seats, AreThreeWheneverTheyCanBe) {
   }
 }
 
+TEST(Seats, GiveNoNodeATenthMoreThanItsShare) {
+  for (const auto& [origins, gateways] : {std::pair{3, 2}, {3, 5}, {3, 10}, {1, 7}, {1, 20}}) {
+    const Placing placing(origins, gateways);
+    const double share = 3.0 * kRangeCount / (origins * gateways);
+    for (int node = 0; node < origins * gateways; ++node)
+      EXPECT_LE(placing.ranges_of(node).count(), 1.1 * share) << origins << " x " << gateways;
+  }
+}
+
+TEST(Seats, PassOnOnlyTheRangesOfANodeThatFails) {
+  Placing placing(3, 10);
+  const Layout before(placing.roster);
+  const RangeSet own = placing.ranges_of(4);
+  placing.healths.erase({4});
+  placing.settle();
+  const Layout after(placing.roster);
+  for (Range range = 0; range < kRangeCount; ++range)
+    EXPECT_EQ(before.open_term(range).number != after.open_term(range).number, own[range]) << range;
+}
+
 TEST(Seats, IgnoreTheOrderOfTheFile) {
   Placing placing(3, 2);
   std::ranges::reverse(placing.file.origins);

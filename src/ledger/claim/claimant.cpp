@@ -56,7 +56,7 @@ void Claimant::configure() {
 
 bool Claimant::reaches_most_seats() const {
   const auto is_reachable = [this](NodeId id) { return id == mesh_.self() || courier_.reaches(id); };
-  return seats_.count() == 0 || seats_.place(0, is_reachable).size() >= seats_.majority();
+  return seats_.count() == 0 || seats_.have_majority(is_reachable);
 }
 
 void Claimant::survey_slack() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ledger/membership/retention.hpp"
+#include "ledger/membership/seating.hpp"
 
 namespace seawall::ledger {
 namespace {
@@ -49,11 +50,12 @@ class Placer {
       may_lack_terms_ = lacks_terms_ = true;
       if (!voters_.contains(node) && !name_of(node).empty()) may_have_terms_.insert(node);
     }
+    const Seating seating(seats);
     ByRange<History> histories;
     for (Range range = 0; range < kRangeCount; ++range) {
       histories[range] = is_first ? first_history() : layout.history(range);
       if (lacks_past) histories[range] = history_of_lost(histories[range]);
-      advance(histories[range], range, seats);
+      advance(histories[range], range, seats, seating);
     }
     if (result_.stuck_ranges > 0) describe_stuck(is_first);
     // Until the first roster is stored, a mistake in the file can simply be mended.
@@ -193,7 +195,7 @@ class Placer {
       return (!absent.empty() || (!unsure_sites_.empty() && (is_replaced() || was_blank))) &&
              layout.ranges_of({node, health.run()}).none();
     };
-    if (seats.place(0, cannot_tell).size() < seats.majority()) return;
+    if (!seats.have_majority(cannot_tell)) return;
     may_lack_terms_ = true;
     may_have_terms_.merge(absent);
   }
@@ -220,16 +222,16 @@ class Placer {
 
   /// A gateway that drains may run for minutes yet, so it votes if there is no majority without it. Beside a
   /// controller it does not leave its seat empty, since nobody could seat it again once that one was lost.
-  std::vector<NodeId> choose_voters(Range range, const Seats& seats) {
+  std::vector<NodeId> choose_voters(Range range, const Seats& seats, const Seating& seating) {
     const auto is_willing = [&](NodeId node) {
       return voters_.contains(node) && voters_[node].health->willing();
     };
-    std::vector<NodeId> willing = seats.place(range, is_willing);
+    std::vector<NodeId> willing = seating.place(range, is_willing);
     const bool has_controller = std::ranges::any_of(next_.controllers(), [&](const Roster::Node& controller) {
       return std::ranges::count(willing, NodeId{controller.id()}) > 0;
     });
     if (willing.size() >= (has_controller ? seats.count() : seats.majority())) return willing;
-    std::vector<NodeId> running = seats.place(range, [&](NodeId node) {
+    std::vector<NodeId> running = seating.place(range, [&](NodeId node) {
       return is_willing(node) || (voters_.contains(node) && voters_[node].health->is_stopping());
     });
     return running.size() > willing.size() ? running : willing;
@@ -251,10 +253,10 @@ class Placer {
     });
   }
 
-  void advance(History& history, Range range, const Seats& seats) {
+  void advance(History& history, Range range, const Seats& seats, const Seating& seating) {
     drop_past(history, range);
     Term wanted{new_term(), seats.majority()};
-    for (const NodeId node : choose_voters(range, seats))
+    for (const NodeId node : choose_voters(range, seats, seating))
       wanted.members.push_back({node, voters_[node].health->run()});
     const bool has_quorum = wanted.members.size() >= wanted.quorum;
 

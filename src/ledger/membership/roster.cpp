@@ -107,16 +107,10 @@ std::set<NodeId> Seats::nodes() const {
   return nodes;
 }
 
-std::vector<NodeId> Seats::place(Range range, const std::function<bool(NodeId)>& can_vote) const {
-  std::vector<NodeId> voters;
-  for (const Pool& pool : pools_) {
-    std::vector<NodeId> able;
-    std::ranges::copy_if(pool.nodes, back_inserter(able), can_vote);
-    std::ranges::sort(able, {}, [&](NodeId node) { return Random(node.value * kRangeCount + range)(); });
-    voters.insert(voters.end(), able.begin(), able.begin() + std::min(able.size(), pool.seats));
-  }
-  std::ranges::sort(voters);
-  return voters;
+bool Seats::have_majority(const std::function<bool(NodeId)>& test) const {
+  size_t filled = 0;
+  for (const Pool& pool : pools_) filled += std::min<size_t>(std::ranges::count_if(pool.nodes, test), pool.seats);
+  return filled >= majority();
 }
 
 }  // namespace seawall::ledger

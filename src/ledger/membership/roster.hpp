@@ -30,21 +30,21 @@ std::optional<Roster> decode_stored(std::string_view bytes);
 
 class Seats {
  public:
-  explicit Seats(const Roster& roster);
-
-  [[nodiscard]] size_t count() const;
-  [[nodiscard]] size_t majority() const { return count() / 2 + 1; }
-  [[nodiscard]] std::set<NodeId> nodes() const;
-  /// The range's voters among the nodes that can vote. Each range ranks a seat's nodes in an order of its
-  /// own, so a node that comes or goes moves only its own ranges, and those spread over all the others.
-  [[nodiscard]] std::vector<NodeId> place(Range range, const std::function<bool(NodeId)>& can_vote) const;
-
- private:
   struct Pool {
     std::vector<NodeId> nodes;
     size_t seats = 1;
   };
 
+  explicit Seats(const Roster& roster);
+
+  [[nodiscard]] const std::vector<Pool>& pools() const { return pools_; }
+  [[nodiscard]] size_t count() const;
+  [[nodiscard]] size_t majority() const { return count() / 2 + 1; }
+  [[nodiscard]] std::set<NodeId> nodes() const;
+  /// Whether the nodes that pass the test could fill a majority of them.
+  [[nodiscard]] bool have_majority(const std::function<bool(NodeId)>& test) const;
+
+ private:
   std::vector<Pool> pools_;
 };
 
