@@ -101,7 +101,6 @@ TEST(RosterMessage, IsWholeAndASmallPartOfThePlainOne) {
   const RosterMessage message(roster);
   const std::string_view packed = message.for_peer({.capabilities = mesh::kUnpacksRosters});
   EXPECT_LT(packed.size(), message.for_peer({}).size() / 5);
-  std::cout << packed.size() << " SIZE " << message.for_peer({}).size();
   for (const std::string_view form : {packed, message.for_peer({})}) {
     EXPECT_EQ(read_roster(*unwrap(form), 0).news.value().SerializeAsString(), roster.SerializeAsString());
     EXPECT_EQ(read_roster(*unwrap(form), 2).version, 2);
