@@ -30,7 +30,8 @@ class Slacks : public testing::Test {
 };
 
 TEST_F(Slacks, NeverHoldTheVoterThatCompletesTheQuorum) {
-  EXPECT_THAT(longest_holds_ms({0ms, 90ms, 150ms}), ElementsAre(30, 0, 20));
+  EXPECT_THAT(longest_holds_ms({0ms, 90ms, 150ms}), ElementsAre(30, 0, 40));
+  EXPECT_THAT(longest_holds_ms({0ms, 90ms, 110ms}), ElementsAre(30, 0, 20));
   EXPECT_THAT(longest_holds_ms({0ms, 600ms, 300ms}), ElementsAre(40, 40, 0));
   EXPECT_THAT(longest_holds_ms({0ms, std::nullopt, 90ms}), ElementsAre(30, 0, 0));
 }

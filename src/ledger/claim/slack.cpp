@@ -3,14 +3,14 @@
 namespace seawall::ledger {
 namespace {
 
-/// The rest is left for its disk, or for standing in when another voter is slow.
+/// A nearer voter's vote is needed, so the rest is left for its disk. A further one only stands in.
 constexpr int kPartsOfSlack = 3;
 constexpr Duration kLongestHold = 40ms;
 /// Less would only make a batch miss the flush that is coming anyway.
 constexpr Duration kShortestHold = 4ms;
 
 /// The least over all ranges. While a range lacks a quorum, or changes its voters, none of them has any.
-absl::flat_hash_map<NodeId, Duration> slack_of_voters(const Layout& layout,
+absl::flat_hash_map<NodeId, Duration> holds_of_voters(const Layout& layout,
                                                       const Slack::RoundTripTo& round_trip_to) {
   absl::flat_hash_map<NodeId, Duration> least;
   for (const Range range : layout.samples()) {
@@ -23,9 +23,9 @@ absl::flat_hash_map<NodeId, Duration> slack_of_voters(const Layout& layout,
     const bool is_plain = term.quorum > 0 && term.quorum <= nearest.size() &&
                           term.members.size() == layout.voters(range).size();
     for (const auto& [round_trip, voter] : nearest) {
-      const Duration slack = is_plain ? abs(round_trip - nearest[term.quorum - 1].first) : Duration();
-      Duration& known = least.try_emplace(voter, slack).first->second;
-      known = std::min(known, slack);
+      const Duration beyond = is_plain ? round_trip - nearest[term.quorum - 1].first : Duration();
+      Duration& known = least.try_emplace(voter, kLongestHold).first->second;
+      known = std::min(known, std::max(beyond, -beyond / kPartsOfSlack));
     }
   }
   return least;
@@ -35,8 +35,7 @@ absl::flat_hash_map<NodeId, Duration> slack_of_voters(const Layout& layout,
 
 void Slack::survey(const Layout& layout, const RoundTripTo& round_trip_to) {
   auto before = std::exchange(cadences_, {});
-  for (const auto& [voter, slack] : slack_of_voters(layout, round_trip_to)) {
-    const Duration hold = std::min(slack / kPartsOfSlack, kLongestHold);
+  for (const auto& [voter, hold] : holds_of_voters(layout, round_trip_to)) {
     if (hold < kShortestHold) continue;
     Cadence& cadence = before.try_emplace(voter, hold).first->second;
     cadence.set_period(hold);
