@@ -26,6 +26,7 @@ class FakeStore final : public storage::Store {
   Failure failure = Failure::none;
   bool full = false;
   size_t records_read = 0;
+  size_t blobs_read = 0;
   bool lost_keys = false;
 
   /// Until this is called, a crash loses the commits since the last call.
@@ -77,6 +78,7 @@ class FakeStore final : public storage::Store {
   }
 
   std::optional<std::string_view> read_blob(BlobId id) override {
+    ++blobs_read;
     return id < expired_.second ? std::nullopt : std::optional<std::string_view>(blobs_.at(id - 1));
   }
 

@@ -109,7 +109,8 @@ std::set<NodeId> Seats::nodes() const {
 
 bool Seats::have_majority(const std::function<bool(NodeId)>& test) const {
   size_t filled = 0;
-  for (const Pool& pool : pools_) filled += std::min<size_t>(std::ranges::count_if(pool.nodes, test), pool.seats);
+  for (const Pool& pool : pools_)
+    filled += std::min<size_t>(std::ranges::count_if(pool.nodes, test), pool.seats);
   return filled >= majority();
 }
 

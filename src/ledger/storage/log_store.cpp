@@ -72,6 +72,8 @@ struct LogStore::Open {
   std::future<std::unique_ptr<Memtable>> next_table;
   std::future<void> deleting;
 
+  std::array<std::uint32_t, 4> hinted{};  ///< The hashes of the last keys that were prefetched, as a ring.
+  size_t hints = 0;
   std::string blob;  ///< What the last read returned.
 };
 
@@ -174,6 +176,7 @@ Group LogStore::find(const Key& key) {
 void LogStore::prefetch(const Key& key, bool is_recent) {
   const std::uint64_t hash = hash_of(key);
   open_->table->prefetch(hash);
+  open_->table->prefetch_group(std::exchange(open_->hinted[open_->hints++ % open_->hinted.size()], hash));
   for (const Ended& ended : std::views::reverse(open_->ended)) {
     if (is_recent || ended.archiving.valid()) ended.table->prefetch(hash);
     if (is_recent) break;

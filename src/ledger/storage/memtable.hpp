@@ -30,6 +30,14 @@ class Memtable {
     return slot.offset == kFree ? std::nullopt : std::optional(first_ + slot.offset);
   }
   void prefetch(std::uint64_t hash) const { __builtin_prefetch(&slots_[hash & (slots_.size() - 1)]); }
+  /// Call it once the slot has had time to arrive.
+  void prefetch_group(std::uint32_t hash) const {
+    const Slot slot = slots_[hash & (slots_.size() - 1)];
+    if (slot.offset == kFree || slot.hash != hash) return;
+    __builtin_prefetch(&records_[slot.offset]);
+    __builtin_prefetch(&records_[slot.offset].fields.back());
+    __builtin_prefetch(&group_sizes_[slot.offset]);
+  }
 
   [[nodiscard]] Extent extent() const { return {first_, first_ + records_.size()}; }
   [[nodiscard]] std::span<const Record> records_from(Position position) const {

@@ -146,6 +146,7 @@ const Attempts& Book::attempts(const Key& key) {
 
 std::optional<std::string_view> Book::blob(const Attempt& stored) {
   if (const auto note = rescued_.find(stored.blob); note != rescued_.end()) return note->second;
+  if (const auto note = stored.is_open() ? recent_notes_.find(stored.blob) : std::nullopt) return note;
   return stored.blob == storage::kNoBlob ? std::nullopt : store_.read_blob(stored.blob);
 }
 
@@ -184,8 +185,10 @@ void Book::apply(const Attempt& attempt, std::string_view blob, Via via) {
   if (changed == nullptr) return;
 
   if (changed->is_open()) {
-    if ((changed->blob == storage::kNoBlob || lacked_note) && !blob.empty())
+    if ((changed->blob == storage::kNoBlob || lacked_note) && !blob.empty()) {
       changed->blob = store_.append_blob(blob);
+      if (changed->blob != storage::kNoBlob) recent_notes_.add(changed->blob, blob, now_s_);
+    }
   } else if (changed->state != State::answered) {
     changed->blob = storage::kNoBlob;
   } else if (!had_answer) {
@@ -503,19 +506,17 @@ Position Book::position_after(const Mark& mark, TermNumber floor) const {
   return std::max(position, term == terms.end() ? store_.end() : term->position());
 }
 
-void Book::read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out) {
-  out.clear();
-  if (from >= store_.end()) return;
-  Position unreadable_end = 0;
-  for (const storage::Record& record : store_.read(from, limit)) {
-    out.push_back(record.blob >= storage::kFiller ? std::nullopt
-                                                  : std::optional(std::bit_cast<Attempt>(record)));
-    if (record.blob == storage::kUnreadable) unreadable_end = from + out.size();
-  }
-  if (unreadable_end <= head_.unreadable_end()) return;
+std::span<const storage::Record> Book::read(Position from, size_t limit) {
+  if (from >= store_.end()) return {};
+  const auto records = store_.read(from, limit);
+  const auto last =
+      std::ranges::find(records.rbegin(), records.rend(), storage::kUnreadable, &storage::Record::blob);
+  const Position unreadable_end = from + (records.rend() - last);
+  if (last == records.rend() || unreadable_end <= head_.unreadable_end()) return records;
   head_.set_unreadable_end(unreadable_end);
   head_changed_ = true;
   commit();
+  return read(from, limit);  // the view has not outlasted the commit
 }
 
 // Each follower stores copies of its redirects. Footprints and marks look like those, but have no origin.

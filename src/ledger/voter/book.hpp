@@ -22,6 +22,7 @@
 #include "ledger/storage/paged_vector.hpp"
 #include "ledger/storage/store.hpp"
 #include "ledger/voter/gaps.hpp"
+#include "ledger/voter/recent_notes.hpp"
 
 namespace seawall::ledger {
 
@@ -121,9 +122,9 @@ class Book {
   [[nodiscard]] bool falls_short_of(const Reach& reach) const;
   /// The first record that may have been written after the mark was made, and is stamped `floor` or later.
   [[nodiscard]] Position position_after(const Mark& mark, TermNumber floor) const;
-  /// The records from there on: some, unless that is the end. Those that are lost are empty. Call it when the
+  /// The records from there on: some, unless that is the end. Some may be lost or fillers. Call it when the
   /// book has just been committed.
-  void read(Position from, size_t limit, std::vector<std::optional<Attempt>>& out);
+  std::span<const storage::Record> read(Position from, size_t limit);
   /// Adds the keys of redirects that were followed within `span`, and some others, from one part of the log.
   /// Returns where the next part begins, or 0 after the last.
   Position list_redirects(Position from, Duration span, std::set<Key>& keys);
@@ -203,6 +204,7 @@ class Book {
   bool is_readable_ = true;
   std::vector<storage::Record> records_;  ///< Kept so that its memory is used again.
   OpenKeys open_;
+  RecentNotes recent_notes_;
   storage::BlobId rescued_end_ = 0;
   absl::flat_hash_map<storage::BlobId, std::string>
       rescued_;  ///< Evicted or expired notes, until they are written again.

@@ -62,18 +62,18 @@ Instant LogServer::next_page() const {
 }
 
 size_t LogServer::fill(Feed& feed, Position until, Page& page) {
-  Position position = book_.position_after(feed.at, {std::ranges::min(feed.pull.floors())});
+  const Position first = book_.position_after(feed.at, {std::ranges::min(feed.pull.floors())});
   std::string& out = *page.mutable_attempts();
-  size_t scanned = 0;
-  const auto has_room = [&] { return out.size() + scanned * kScanCost < page_bytes_; };
-  while (position < until && has_room()) {
-    book_.read(position, std::min<Position>(until - position, 128), records_);
-    for (auto record = records_.begin(); record != records_.end() && has_room();
-         ++record, ++position, ++scanned) {
-      if (!*record) continue;
-      const Attempt& attempt = **record;
-      const std::optional<TermNumber>& floor = feed.floors[range_of(attempt.key)];
-      if (floor && attempt.stamp >= *floor) add(record - records_.begin(), feed.pull.answers(), out);
+  const auto cost_until = [&](Position end) { return out.size() + (end - first) * kScanCost; };
+  Position position = first;
+  while (position < until && cost_until(position) < page_bytes_) {
+    position = pick(feed, position, until);
+    for (const Pick& wanted : picks_) {
+      if (cost_until(wanted.position) >= page_bytes_) {
+        position = wanted.position;
+        break;
+      }
+      add(wanted, feed.pull.answers(), out);
     }
   }
   feed.at = book_.end();
@@ -81,18 +81,31 @@ size_t LogServer::fill(Feed& feed, Position until, Page& page) {
   *page.mutable_next() = feed.at;
   page.set_pull(feed.pull.id());
   page.set_index(feed.pages++);
-  return out.size() + scanned * kScanCost;
+  return cost_until(position);
 }
 
-// All attempts of a key are written together, whenever one of them changes.
-bool LogServer::may_have_rivals(size_t index) const {
-  return std::ranges::any_of(std::array{index - 1, index + 1}, [&](size_t beside) {
-    return beside >= records_.size() || !records_[beside] || records_[beside]->key == records_[index]->key;
-  });
+// In a large mesh each of many readers wants a small part of the log, so the rest is passed over in place.
+Position LogServer::pick(const Feed& feed, Position from, Position until) {
+  const auto records = book_.read(from, std::min<Position>(until - from, 128));
+  picks_.clear();
+  for (size_t index = 0; index < records.size(); ++index) {
+    const storage::Record& record = records[index];
+    const std::optional<TermNumber>& floor = feed.floors[range_of(record.key)];
+    if (!floor || record.blob >= storage::kFiller) continue;
+    const auto stored = std::bit_cast<Attempt>(record);
+    // All attempts of a key are written together, whenever one of them changes.
+    const auto may_be_rival = [&](size_t beside) {
+      return beside >= records.size() || records[beside].blob >= storage::kFiller ||
+             records[beside].key == record.key;
+    };
+    if (stored.stamp >= *floor)
+      picks_.push_back({stored, from + index, may_be_rival(index - 1) || may_be_rival(index + 1)});
+  }
+  return from + records.size();
 }
 
-void LogServer::add(size_t index, bool answers, std::string& out) {
-  const Attempt& stored = *records_[index];
+void LogServer::add(const Pick& pick, bool answers, std::string& out) {
+  const Attempt& stored = pick.stored;
   auto attempt = book_.for_sending(stored);
   if (!attempt || (book_.is_overdue(stored) && book_.can_read(stored.key) && !book_.state_of(stored))) return;
   if (answers) {
@@ -101,7 +114,7 @@ void LogServer::add(size_t index, bool answers, std::string& out) {
   } else if (!stored.is_open()) {
     if (stored.state == State::answered) attempt->state = State::answered_elsewhere;
     put_item(out, *attempt);
-  } else if (book_.open_keys().contains(stored.key) || may_have_rivals(index)) {
+  } else if (book_.open_keys().contains(stored.key) || pick.may_have_rivals) {
     // Otherwise its own outcome comes later in the log, and says all that the claim does.
     for (const Attempt& known : book_.attempts(stored.key)) {
       if (known.is_same(stored) && known.is_open()) put_item(out, *attempt, book_.blob(known).value_or(""));

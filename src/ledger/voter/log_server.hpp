@@ -33,18 +33,25 @@ class LogServer {
     Instant next_page;
   };
 
+  /// A record that a reader wants.
+  struct Pick {
+    Attempt stored;
+    Position position;
+    bool may_have_rivals;
+  };
+
   /// Returns what the page has cost, in bytes.
   size_t fill(Feed& feed, Position until, Page& page);
-  [[nodiscard]] bool may_have_rivals(size_t index) const;
-  /// Of `records_`.
-  void add(size_t index, bool answers, std::string& out);
+  /// Fills `picks_` from some records, and returns where those end.
+  Position pick(const Feed& feed, Position from, Position until);
+  void add(const Pick& pick, bool answers, std::string& out);
   void describe_end(const Feed& feed, const Layout& layout, Page::Last& last) const;
 
   Book& book_;
   const Follower& follower_;
   size_t page_bytes_;
   std::map<NodeId, Reader> readers_;
-  std::vector<std::optional<Attempt>> records_;  ///< Kept so that its memory is used again.
+  std::vector<Pick> picks_;  ///< Kept so that its memory is used again.
 };
 
 }  // namespace seawall::ledger

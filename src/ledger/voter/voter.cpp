@@ -11,6 +11,8 @@ constexpr Duration kReopenPause = 1s;
 /// As a keeper. What takes the place of a failed disk may be an old copy.
 constexpr NodeId kOwnMemory{0};
 constexpr int kPrefetchDistance = 8;
+/// A copy of this age is probably of a key that we have just voted on.
+constexpr std::int32_t kRecentS = 2;
 constexpr size_t kUsualReplyBytes = 256;
 constexpr std::uint32_t kMaxSurveyKeys = 10'000;
 constexpr std::uint32_t kLongestRetentionS = 30 * 86'400;
@@ -243,7 +245,8 @@ Follower::Wants Voter::copy_page(std::string_view items) {
   Follower::Wants wants;
   std::string_view ahead = items;
   const auto prefetch = [&] {
-    if (const auto item = take_item(ahead)) run_->book.prefetch(item->attempt.key);
+    if (const auto item = take_item(ahead))
+      run_->book.prefetch(item->attempt.key, item->attempt.time_s <= kRecentS);
   };
   for (int i = 0; i < kPrefetchDistance; ++i) prefetch();
   for (; const auto item = take_item(items); ++copied_records_) {

@@ -8,6 +8,8 @@ namespace seawall::ledger {
 
 /// A claim waits for it, and each costs a sync.
 constexpr Duration kTurn = 1ms;
+/// A shorter turn has left nothing unread, so a sleep may follow it.
+constexpr Duration kFullTurn = 2ms;
 
 VoterLane::VoterLane(mesh::LaneAccess access, const Path& directory, bool has_copies,
                      config::LedgerSettings settings, Handlers handlers, const Roster& roster,
@@ -30,7 +32,7 @@ VoterLane::VoterLane(mesh::LaneAccess access, const Path& directory, bool has_co
   });
   thread_ = std::jthread([this] {
     pthread_setname_np(pthread_self(), "ledger-network");
-    run_in_turns(*loop_, kTurn);
+    run_in_turns(*loop_, kTurn, kFullTurn);
   });
 }
 
