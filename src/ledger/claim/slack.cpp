@@ -7,7 +7,7 @@ namespace {
 constexpr int kPartsOfSlack = 3;
 constexpr Duration kLongestHold = 40ms;
 /// Less would only make a batch miss the flush that is coming anyway.
-constexpr Duration kShortestHold = 4ms;
+constexpr Duration kLeastSlack = 12ms;
 
 /// The least over all ranges. While a range lacks a quorum, or changes its voters, none of them has any.
 absl::flat_hash_map<NodeId, Duration> holds_of_voters(const Layout& layout,
@@ -25,7 +25,7 @@ absl::flat_hash_map<NodeId, Duration> holds_of_voters(const Layout& layout,
     for (const auto& [round_trip, voter] : nearest) {
       const Duration beyond = is_plain ? round_trip - nearest[term.quorum - 1].first : Duration();
       Duration& known = least.try_emplace(voter, kLongestHold).first->second;
-      known = std::min(known, std::max(beyond, -beyond / kPartsOfSlack));
+      known = abs(beyond) < kLeastSlack ? 0ms : std::min(known, std::max(beyond, -beyond / kPartsOfSlack));
     }
   }
   return least;
@@ -36,7 +36,7 @@ absl::flat_hash_map<NodeId, Duration> holds_of_voters(const Layout& layout,
 void Slack::survey(const Layout& layout, const RoundTripTo& round_trip_to) {
   auto before = std::exchange(cadences_, {});
   for (const auto& [voter, hold] : holds_of_voters(layout, round_trip_to)) {
-    if (hold < kShortestHold) continue;
+    if (hold == 0ms) continue;
     Cadence& cadence = before.try_emplace(voter, hold).first->second;
     cadence.set_period(hold);
     cadences_.emplace(voter, cadence);
