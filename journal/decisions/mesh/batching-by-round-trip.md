@@ -96,6 +96,8 @@ Pings, leases and reports keep their rates. Before this change, an idle site's m
 
 ## The periods
 
+Those of a shard's messages to voters [have changed since](../ledger/cost-of-a-key.md).
+
 The periods follow a node's round trip to a majority of the gateways, which a keyed request waits for anyway. They grow in proportion between the two columns,
 but a turn grows only until it gathers 1 ms of work. Requests without a key wait for the same turns.
 
