@@ -70,5 +70,5 @@ A byte goes to three voters, over the network and to a disk, for an estimated 12
 
 ## What stands in the way
 
-Among 180 owners a voter takes 9 to 12 µs a key, and a request has three. Over half of that is the kernel: about 8 context switches and three writes to the device for each commit, and a datagram for each 1,400 bytes.
-The rest is spread thinly: no function of ours has more than 2% of the voter's time. Fewer commits cost wait, at about 2 µs a request for each millisecond. Fewer bytes would mean fewer copies of an answer, which [was rejected](every-voter-has-every-answer.md).
+Among 180 owners a voter takes 9 to 12 µs a key, and a request has three. Over half of that is the kernel: about six wakings and three writes to the device for each commit, and a datagram for each 1,400 bytes.
+The rest is spread thinly: no function of ours has more than 5% of the voter's time. Fewer commits cost wait, at about 2 µs a request for each millisecond. Fewer bytes would mean fewer copies of an answer, which [was rejected](every-voter-has-every-answer.md).
