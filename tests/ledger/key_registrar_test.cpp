@@ -24,7 +24,9 @@ class KeyRegistrar : public testing::Test {
     for (const Instant end = now + span; now < end; now += 50ms)
       record = registrar.review(record, reported, kRetention, ledger_runs, now);
   }
-  [[nodiscard]] bool admits(const KeyUse& use) const { return find_conflict(record, use) == nullptr; }
+  [[nodiscard]] bool admits(const KeyUse& use) const {
+    return find_conflict(pointers_to(parse_uses(record)), ParsedUse(use)) == nullptr;
+  }
 
   Registrar registrar;
   KeyRecord record;
@@ -75,6 +77,29 @@ TEST_F(KeyRegistrar, AnOutageDoesNotCountAndANewLeaderLosesLittle) {
   registrar = {};
   run(12s, {both_ways});
   EXPECT_TRUE(admits(new_way));
+}
+
+TEST_F(KeyRegistrar, ManyEndedUsesAgeInFewRostersAndEachStaysItsRetention) {
+  constexpr int kEdits = 40;
+  KeyUse use = old_way;
+  for (int edit = 0; edit < kEdits; ++edit) {
+    use.add_hosts(std::to_string(edit));
+    run(1100ms, {use});
+  }
+  run(kRetention / 10, {use});
+  int rosters = 0;
+  for (const Instant end = now + kRetention / 2; now < end;) {
+    const std::string before = record.SerializeAsString();
+    run(50ms, {use});
+    rosters += record.SerializeAsString() != before ? 1 : 0;
+  }
+  EXPECT_LE(rosters, 20);
+  run(kRetention * 4 / 10 - kEdits * 1100ms, {use});
+  EXPECT_EQ(record.entries_size(), kEdits);
+  run(kEdits * 1100ms - 2s, {use});
+  EXPECT_EQ(record.entries_size(), 2);
+  run(2s, {use});
+  EXPECT_EQ(record.entries_size(), 1);
 }
 
 TEST_F(KeyRegistrar, TheSecretThatMostGatewaysHaveGetsIn) {

@@ -45,7 +45,7 @@ bool is_a_strangers(const Trail& trail, const KeyEditions& editions, const KeyEd
     });
   };
   return own != nullptr && !has_left_it(own->use) &&
-         std::ranges::none_of(own->others, has_left_it, &OtherScopes::use) &&
+         std::ranges::none_of(own->relations().others, has_left_it, &OtherScopes::use) &&
          std::ranges::any_of(editions.present_uses(), [&](const KeyUse& use) {
            return has_left_it(use) && !share_a_scope(use, own->use);
          });

@@ -18,13 +18,18 @@ constexpr const char* kNoEvidence =
 
 namespace {
 
-const OtherScopes* find_refusal(const std::vector<OtherScopes>& others, const KeyUse& use) {
+const OtherScopes* find_refusal(const std::vector<OtherScopes>& others, const ParsedUse& use) {
   const auto found =
-      std::ranges::find_if(others, [&](const OtherScopes& other) { return other.refuses(use); });
+      std::ranges::find_if(others, [&](const OtherScopes& other) { return other.refuses(use.clients); });
   return found == others.end() ? nullptr : &*found;
 }
 
 }  // namespace
+
+const KeyEditions::Relations& KeyEditions::Edition::relations() const {
+  if (!known_relations) known_relations = editions->relate(*this);
+  return *known_relations;
+}
 
 OriginId KeyEditions::Edition::origin_under(std::string_view service) const {
   return own_names.contains(service) ? origin : guest_at(origin);
@@ -47,19 +52,21 @@ KeyUse KeyEditions::use_of(const config::MeshConfig& mesh, const config::Service
 
 void KeyEditions::check(const config::MeshConfig& mesh) const {
   if (!objection_.empty()) return;
-  std::vector<KeyUse> uses;
+  std::vector<ParsedUse> parsed;
   for (const config::Service& service : mesh.services) {
-    if (config::uses_ledger(mesh, service)) uses.push_back(use_of(mesh, service));
+    if (config::uses_ledger(mesh, service)) parsed.emplace_back(use_of(mesh, service));
   }
-  const KeyRecord record = whole_record();
-  const std::vector<KeyUse> present = present_uses();
-  for (const KeyUse& use : uses) {
-    if (const KeyRecord::Entry* conflict = find_conflict(record, use))
-      throw Error("this gateway would refuse keyed requests, as {}", describe_conflict(conflict->use(), use));
+  const Uses uses = pointers_to(parsed);
+  const Uses record = whole_record();
+  const Uses present = present_editions();
+  for (const ParsedUse& next : parsed) {
+    const KeyUse& use = next.use;
+    if (const ParsedUse* conflict = find_conflict(record, next))
+      throw Error("this gateway would refuse keyed requests, as {}", describe_conflict(conflict->use, use));
     // A name that falls to the default service has mostly been given up.
-    if (use.hosts().empty() || is_among(use, present)) continue;
-    const std::vector<OtherScopes> others = find_other_scopes(record, uses, use);
-    if (const OtherScopes* refusal = find_refusal(others, use))
+    if (use.hosts().empty() || is_among(next, present)) continue;
+    const std::vector<OtherScopes> others = find_other_scopes(record, uses, next);
+    if (const OtherScopes* refusal = find_refusal(others, next))
       throw Error("this gateway would refuse keyed requests, as {}", describe_refusal(*refusal, use));
   }
 }
@@ -69,13 +76,13 @@ void KeyEditions::configure(const config::MeshConfig& mesh, const std::string& o
   for (const config::Service& service : mesh.services) {
     if (!config::uses_ledger(mesh, service)) continue;
     Edition& edition = editions_[config::key_edition(mesh, service, origin)];
-    edition = {.use = use_of(mesh, service),
-               .scopes = config::key_scopes(mesh, service),
-               .own_names = {service.name},
-               .origin = origin_id(origin),
-               .repeat_lost = config::key_settings(mesh, service.name).repeat_lost,
-               .stable_certificate_names = config::key_settings(mesh, service.name).stable_certificate_names,
-               .is_present = true};
+    const config::KeySettings settings = config::key_settings(mesh, service.name);
+    edition = {ParsedUse(use_of(mesh, service)), this, config::key_scopes(mesh, service)};
+    edition.own_names = {service.name};
+    edition.origin = origin_id(origin);
+    edition.repeat_lost = settings.repeat_lost;
+    edition.stable_certificate_names = settings.stable_certificate_names;
+    edition.is_present = true;
     const std::string& former_name = edition.scopes.back().service;
     if (std::ranges::count(mesh.services, former_name, &config::Service::name) == 0)
       edition.own_names.insert(former_name);
@@ -86,7 +93,18 @@ void KeyEditions::configure(const config::MeshConfig& mesh, const std::string& o
 void KeyEditions::follow(const KeyRecord& record) {
   if (record.SerializeAsString() == record_.SerializeAsString()) return;
   record_ = record;
-  review();
+  std::map<std::uint64_t, ParsedUse> known;
+  for (ParsedUse& entry : std::exchange(entries_, {})) known.try_emplace(entry.digest, std::move(entry));
+  entries_.reserve(record.entries_size());  // for the pointers
+  Uses added;
+  for (const KeyRecord::Entry& entry : record.entries()) {
+    if (auto old = known.extract(digest_of(entry.use()))) {
+      entries_.emplace_back(std::move(old.mapped())).unused_s = entry.unused_s();
+    } else {
+      added.push_back(&entries_.emplace_back(entry.use(), entry.unused_s()));
+    }
+  }
+  review(added);
 }
 
 void KeyEditions::weigh(Evidence evidence) {
@@ -101,46 +119,60 @@ std::vector<KeyUse> KeyEditions::present_uses() const {
   return uses;
 }
 
-KeyRecord KeyEditions::whole_record() const {
-  KeyRecord record = record_;
+Uses KeyEditions::present_editions() const {
+  Uses uses;
+  for (const auto& [number, edition] : editions_) {
+    if (edition.is_present) uses.push_back(&edition);
+  }
+  return uses;
+}
+
+Uses KeyEditions::whole_record() const {
+  Uses record = pointers_to(entries_);
   for (const bool is_present : {false, true}) {
     for (const auto& [number, edition] : editions_) {
-      if (edition.awaits_record && edition.is_present == is_present)
-        *record.add_entries()->mutable_use() = edition.use;
+      if (edition.awaits_record && edition.is_present == is_present) record.push_back(&edition);
     }
   }
   return record;
 }
 
-void KeyEditions::review() {
+// It runs at each change of the record, on loops that must not pause, and old editions only grow in number.
+// So it compares no pair of uses twice.
+void KeyEditions::review(const Uses& added) {
   ++version_;
   objection_.clear();
+  const Uses entries = pointers_to(entries_);
+  std::set<std::uint64_t> in_use;
+  for (const ParsedUse& entry : entries_) {
+    if (entry.unused_s == 0) in_use.insert(entry.digest);
+  }
   for (auto& [number, edition] : editions_) {
-    const KeyRecord::Entry* conflict = find_conflict(record_, edition.use);
+    const ParsedUse* conflict = find_conflict(edition.fits_record ? added : entries, edition);
+    edition.fits_record = conflict == nullptr;
     edition.conflicts = conflict != nullptr || is_in_doubt();
-    const bool is_recorded = std::ranges::any_of(record_.entries(), [&](const KeyRecord::Entry& entry) {
-      return entry.unused_s() == 0 && is_same(entry.use(), edition.use);
-    });
+    const bool is_recorded = in_use.contains(edition.digest);
     edition.awaits_record =
         (edition.awaits_record || edition.is_present) && !edition.conflicts && !is_recorded;
-    edition.mark = {digest_of(edition.use), !edition.is_present || !is_recorded};
-    edition.recorded_clients.clear();
-    edition.own_recorded_clients.clear();
-    for (const KeyRecord::Entry& entry : record_.entries()) {
-      if (!edition.awaits_record || entry.unused_s() > 0) continue;
-      const config::Clients& clients = edition.recorded_clients.emplace_back(clients_in(entry.use()));
-      if (share_a_scope(entry.use(), edition.use) && share_a_port(clients, clients_in(edition.use)))
-        edition.own_recorded_clients.push_back(clients);
-    }
+    edition.mark = {edition.digest, !edition.is_present || !is_recorded};
+    edition.known_relations.reset();
     if (edition.conflicts && edition.is_present && (conflict != nullptr || evidence_ == Evidence::against)) {
       objection_ = "this gateway refuses keyed requests, as " +
-                   describe_conflict(conflict != nullptr ? conflict->use() : KeyUse(), edition.use);
+                   describe_conflict(conflict != nullptr ? conflict->use : KeyUse(), edition.use);
     }
   }
   if (lacks_evidence()) objection_ = kNoEvidence;
-  const KeyRecord record = whole_record();
-  const std::vector<KeyUse> present = present_uses();
-  for (auto& [number, edition] : editions_) edition.others = find_other_scopes(record, present, edition.use);
+}
+
+KeyEditions::Relations KeyEditions::relate(const Edition& edition) const {
+  Relations relations{find_other_scopes(whole_record(), present_editions(), edition)};
+  for (const ParsedUse& entry : entries_) {
+    if (!edition.awaits_record || entry.unused_s > 0) continue;
+    relations.recorded.push_back(&entry);
+    if (share_a_scope(entry.use, edition.use) && share_a_port(entry.clients, edition.clients))
+      relations.own_recorded.push_back(&entry);
+  }
+  return relations;
 }
 
 const KeyEditions::Edition* KeyEditions::find_present(std::string_view service) const {
@@ -162,7 +194,8 @@ bool KeyEditions::is_behind(const Edition& edition) const {
 
 std::string KeyEditions::refused_hosts() const {
   for (const auto& [number, edition] : editions_) {
-    if (const OtherScopes* refusal = edition.is_present ? find_refusal(edition.others, edition.use) : nullptr)
+    if (!edition.is_present) continue;
+    if (const OtherScopes* refusal = find_refusal(edition.relations().others, edition))
       return "this gateway refuses some keyed requests, as " + describe_refusal(*refusal, edition.use);
   }
   return {};

@@ -15,10 +15,18 @@ namespace seawall::ledger {
 
 class KeyEditions {
  public:
-  struct Edition {
-    KeyUse use;
-    std::vector<config::KeyScope> scopes;  ///< The present one first.
+  /// What the record says about an edition's hosts.
+  struct Relations {
     std::vector<OtherScopes> others;
+    /// While it awaits the record, it takes keys only for the hosts of these, if there are any. Another
+    /// gateway may have given any other host to a service that this one has never heard of.
+    Uses recorded;
+    Uses own_recorded;  ///< Those of them for which other gateways read its scope.
+  };
+
+  struct Edition : ParsedUse {
+    const KeyEditions* editions = nullptr;
+    std::vector<config::KeyScope> scopes;          ///< The present one first.
     std::set<std::string, std::less<>> own_names;  ///< Its name, and a former one that no other service has.
     OriginId origin;                               ///< Whose applications it sends to.
     bool repeat_lost = false;
@@ -28,13 +36,12 @@ class KeyEditions {
     bool was_used = false;
     mutable UseMark mark;
     bool awaits_record = true;  ///< It may have stored keys, and the record does not say so yet.
-    /// Meanwhile it takes keys only for the hosts of these, if there are any. Another gateway may have given
-    /// any other host to a service that this one has never heard of.
-    std::vector<config::Clients> recorded_clients;
-    std::vector<config::Clients>
-        own_recorded_clients;  ///< Those of them for which other gateways read its scope.
+    bool fits_record = false;   ///< It was in conflict with no entry at the last review.
     Instant in_use_until;
+    mutable std::optional<Relations> known_relations;
 
+    /// They are worked out when first needed, and last until version() changes.
+    [[nodiscard]] const Relations& relations() const;
     /// What a claim under that service's name records. Under another's it is no origin's id, so that
     /// `repeat_lost` never sends one service's request to the other's application.
     [[nodiscard]] OriginId origin_under(std::string_view service) const;
@@ -52,6 +59,7 @@ class KeyEditions {
   };
 
   explicit KeyEditions(std::uint64_t secret) : secret_(secret) {}
+  KeyEditions(const KeyEditions&) = delete;
 
   /// Throws Error if these settings would make it refuse requests that it takes now.
   void check(const config::MeshConfig& mesh) const;
@@ -73,7 +81,7 @@ class KeyEditions {
   /// Whether other gateways have gone on to a scope that this edition lacks, and keep its own as their
   /// former.
   [[nodiscard]] bool is_behind(const Edition& edition) const;
-  /// Changes whenever any edition's `others` may have.
+  /// Changes whenever any edition's relations may have.
   [[nodiscard]] std::uint64_t version() const { return version_; }
   /// Those that have admitted a request since the last call. The supervisor notes the uses of all owners.
   std::vector<std::uint64_t> take_used();
@@ -95,12 +103,16 @@ class KeyEditions {
  private:
   [[nodiscard]] KeyUse use_of(const config::MeshConfig& mesh, const config::Service& service) const;
   /// With this gateway's own uses that the controllers have yet to enter.
-  [[nodiscard]] KeyRecord whole_record() const;
-  void review();
+  [[nodiscard]] Uses whole_record() const;
+  [[nodiscard]] Uses present_editions() const;
+  [[nodiscard]] Relations relate(const Edition& edition) const;
+  /// `added` are the record's entries that are new since the last review.
+  void review(const Uses& added = {});
 
   std::uint64_t secret_;
   Evidence evidence_ = Evidence::awaited;
   KeyRecord record_;
+  std::vector<ParsedUse> entries_;             ///< Of the record.
   std::map<std::uint64_t, Edition> editions_;  ///< By config::key_edition().
   std::string objection_;
   std::uint64_t version_ = 0;

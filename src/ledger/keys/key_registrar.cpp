@@ -11,7 +11,7 @@
 namespace seawall::ledger {
 namespace {
 
-/// Each step is a new roster. A change of leader loses less than one.
+/// Each step is a new roster, so all entries take theirs together. A change of leader loses less than one.
 constexpr int kAgeSteps = 32;
 /// After a longer pause another controller may have led.
 constexpr Duration kLongestPause = 2s;
@@ -23,10 +23,15 @@ void add_newcomers(KeyRecord& record, const std::vector<KeyUse>& reported) {
   for (const KeyRecord::Entry& entry : record.entries()) reporters.erase(entry.use().SerializeAsString());
   std::vector<std::pair<std::string, int>> newcomers(reporters.begin(), reporters.end());
   std::ranges::sort(newcomers, std::greater(), [](const auto& newcomer) { return newcomer.second; });
+  if (newcomers.empty()) return;
+  std::vector<ParsedUse> entries = parse_uses(record);
   for (const auto& [name, count] : newcomers) {
     KeyUse use;
-    if (use.ParseFromString(name) && find_conflict(record, use) == nullptr)
-      *record.add_entries()->mutable_use() = std::move(use);
+    if (!use.ParseFromString(name)) continue;
+    ParsedUse newcomer(use);
+    if (find_conflict(pointers_to(entries), newcomer) != nullptr) continue;
+    *record.add_entries()->mutable_use() = std::move(use);
+    entries.push_back(std::move(newcomer));
   }
 }
 
@@ -35,11 +40,11 @@ void add_newcomers(KeyRecord& record, const std::vector<KeyUse>& reported) {
 /// now.
 void add_unrecorded_pasts(KeyRecord& record, int first_newcomer) {
   for (int i = first_newcomer, end = record.entries_size(); i < end; ++i) {
-    KeyUse past = record.entries(i).use();
-    const auto is_related = [&](const KeyRecord::Entry& entry) {
-      return has_same_clients(entry.use(), past);
-    };
-    if (past.scopes_size() < 2 || std::ranges::count_if(record.entries(), is_related) > 1) continue;
+    if (record.entries(i).use().scopes_size() < 2) continue;
+    const std::vector<ParsedUse> entries = parse_uses(record);
+    const auto is_related = [&](const ParsedUse& entry) { return has_same_clients(entry, entries[i]); };
+    if (std::ranges::count_if(entries, is_related) > 1) continue;
+    KeyUse past = entries[i].use;
     past.mutable_scopes()->DeleteSubrange(0, 1);
     *record.add_entries()->mutable_use() = std::move(past);
   }
@@ -57,29 +62,32 @@ bool is_empty(const Healths& healths, const Layout& layout) {
 
 /// A recorded use that no gateway reports any more.
 struct EndedUse {
-  KeyUse use;
+  ParsedUse parsed;
   bool causes_refusal = false;
   bool is_sought = false;  ///< Gateways find its keys only by its entry.
   bool has_other_secret = false;
 };
 
 std::vector<EndedUse> find_ended_uses(const KeyRecord& record, const std::vector<KeyUse>& reported) {
-  std::vector<KeyUse> uses;
+  std::vector<ParsedUse> distinct;
   for (const KeyUse& use : reported) {
-    if (!is_among(use, uses)) uses.push_back(use);
+    if (std::ranges::count(distinct, digest_of(use), &ParsedUse::digest) == 0) distinct.emplace_back(use);
   }
+  const Uses uses = pointers_to(distinct);
+  const std::vector<ParsedUse> entries = parse_uses(record);
   std::vector<EndedUse> ended;
-  for (const KeyRecord::Entry& entry : record.entries()) {
-    if (!is_among(entry.use(), uses)) ended.push_back({entry.use()});
+  for (const ParsedUse& entry : entries) {
+    if (!is_among(entry, uses)) ended.push_back({entry});
   }
-  for (const KeyUse& use : uses) {
-    const std::vector<OtherScopes> others = find_other_scopes(record, uses, use);
+  for (const ParsedUse& use : distinct) {
+    const std::vector<OtherScopes> others = find_other_scopes(pointers_to(entries), uses, use);
     for (EndedUse& one : ended) {
-      one.causes_refusal |= conflict(one.use, use);
-      one.has_other_secret |= one.use.secret() != use.secret();
+      const bool conflicts = conflict(one.parsed, use);
+      one.causes_refusal |= conflicts;
+      one.has_other_secret |= one.parsed.use.secret() != use.use.secret();
       for (const OtherScopes& other : others) {
-        if (!is_same(other.use, one.use) || conflict(one.use, use)) continue;
-        one.causes_refusal |= other.refuses(use);
+        if (conflicts || !is_same(other.use, one.parsed.use)) continue;
+        one.causes_refusal |= other.refuses(use.clients);
         one.is_sought |= other.is_near && !other.scopes.empty();
       }
     }
@@ -89,16 +97,16 @@ std::vector<EndedUse> find_ended_uses(const KeyRecord& record, const std::vector
 
 std::vector<KeyUse> choose_uses_to_strike(std::vector<EndedUse> ended, const std::string& service) {
   if (!service.empty())
-    std::erase_if(ended, [&](const EndedUse& one) { return one.use.service() != service; });
+    std::erase_if(ended, [&](const EndedUse& one) { return one.parsed.use.service() != service; });
   if (std::ranges::any_of(ended, &EndedUse::causes_refusal))
     std::erase_if(ended, std::not_fn(&EndedUse::causes_refusal));
   std::vector<KeyUse> uses;
   std::set<std::string> described;
   bool needs_choice = false;
   for (const EndedUse& one : ended) {
-    uses.push_back(one.use);
-    described.insert(describe_hosts(one.use));
-    needs_choice |= one.is_sought || (!one.has_other_secret && one.use.service() != uses.front().service());
+    const KeyUse& use = uses.emplace_back(one.parsed.use);
+    described.insert(describe_hosts(use));
+    needs_choice |= one.is_sought || (!one.has_other_secret && use.service() != uses.front().service());
   }
   if (needs_choice && service.empty())
     throw InputError(
@@ -134,27 +142,39 @@ KeyRecord Registrar::review(const KeyRecord& record, const std::vector<KeyUse>& 
   auto unrecorded = std::exchange(unrecorded_, {});
   const bool keys_age = ledger_runs && !reported.empty();
 
+  std::set<std::uint64_t> in_use;
+  for (const KeyUse& use : reported) in_use.insert(digest_of(use));
+
   KeyRecord next;
+  bool takes_step = false;
   for (KeyRecord::Entry entry : record.entries()) {
-    const std::string name = entry.use().SerializeAsString();
-    if (is_among(entry.use(), reported)) {
+    const std::uint64_t digest = digest_of(entry.use());
+    if (in_use.contains(digest)) {
       entry.clear_unused_s();
     } else {
-      Duration more = pause > kLongestPause ? Duration() : unrecorded[name] + (keys_age ? pause : 0s);
-      if (entry.unused_s() * 1s + more > retention && !marked.contains(digest_of(entry.use()))) continue;
-      if (more >= retention / kAgeSteps) {
-        entry.set_unused_s(entry.unused_s() + more / 1s);
-        more %= 1s;
-      }
-      unrecorded_[name] = more;
+      Duration more = pause > kLongestPause ? Duration() : unrecorded[digest] + (keys_age ? pause : 0s);
+      if (entry.unused_s() * 1s + more > retention && !marked.contains(digest)) continue;
+      takes_step |= more >= retention / kAgeSteps;
+      unrecorded_[digest] = more;
     }
     *next.add_entries() = std::move(entry);
   }
+  if (takes_step) age_together(next, retention / kAgeSteps);
 
   const int first_newcomer = next.entries_size();
   add_newcomers(next, reported);
   add_unrecorded_pasts(next, first_newcomer);
   return next;
+}
+
+// An entry's first step tells that no gateway has used it for a while, so that one is never early.
+void Registrar::age_together(KeyRecord& record, Duration step) {
+  for (KeyRecord::Entry& entry : *record.mutable_entries()) {
+    const auto found = unrecorded_.find(digest_of(entry.use()));
+    if (found == unrecorded_.end() || (entry.unused_s() == 0 && found->second < step)) continue;
+    entry.set_unused_s(entry.unused_s() + found->second / 1s);
+    found->second %= 1s;
+  }
 }
 
 Registrar::Forced Registrar::force(const KeyRecord& record, const std::vector<KeyUse>& reported,

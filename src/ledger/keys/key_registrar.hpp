@@ -36,7 +36,10 @@ class Registrar {
                       const std::string& service = "");
 
  private:
-  std::map<std::string, Duration> unrecorded_;  ///< By use: what has yet to be added to its unused_s.
+  void age_together(KeyRecord& record, Duration step);
+
+  std::map<std::uint64_t, Duration>
+      unrecorded_;  ///< By a use's digest: what has yet to be added to its unused_s.
   Instant reviewed_;
 };
 

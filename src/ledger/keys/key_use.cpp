@@ -33,30 +33,50 @@ std::uint64_t digest_of(const KeyUse& use) {
 }
 
 bool is_same(const KeyUse& one, const KeyUse& other) {
-  return one.service() == other.service() && one.SerializeAsString() == other.SerializeAsString();
+  return one.service() == other.service() && one.hosts_size() == other.hosts_size() &&
+         one.others_hosts_size() == other.others_hosts_size() &&
+         one.SerializeAsString() == other.SerializeAsString();
 }
 
 bool is_among(const KeyUse& use, const std::vector<KeyUse>& uses) {
   return std::ranges::any_of(uses, [&](const KeyUse& other) { return is_same(use, other); });
 }
 
-bool has_same_clients(const KeyUse& one, const KeyUse& other) {
-  return config::overlap(clients_in(one), clients_in(other)) == config::Overlap::certain;
-}
-
 bool share_a_scope(const KeyUse& one, const KeyUse& other) {
   return std::ranges::find_first_of(one.scopes(), other.scopes()) != one.scopes().end();
 }
 
-bool conflict(const KeyUse& recorded, const KeyUse& use) {
-  return recorded.secret() != use.secret() ||
-         (has_same_clients(recorded, use) && !share_a_scope(recorded, use));
+std::vector<ParsedUse> parse_uses(const KeyRecord& record) {
+  std::vector<ParsedUse> uses;
+  uses.reserve(record.entries_size());
+  for (const KeyRecord::Entry& entry : record.entries()) uses.emplace_back(entry.use(), entry.unused_s());
+  return uses;
 }
 
-const KeyRecord::Entry* find_conflict(const KeyRecord& record, const KeyUse& use) {
-  const auto found = std::ranges::find_if(
-      record.entries(), [&](const KeyRecord::Entry& entry) { return conflict(entry.use(), use); });
-  return found == record.entries().end() ? nullptr : &*found;
+Uses pointers_to(const std::vector<ParsedUse>& uses) {
+  Uses pointers;
+  pointers.reserve(uses.size());
+  for (const ParsedUse& use : uses) pointers.push_back(&use);
+  return pointers;
+}
+
+bool is_among(const ParsedUse& use, const Uses& uses) {
+  return std::ranges::count(uses, use.digest, &ParsedUse::digest) > 0;
+}
+
+bool has_same_clients(const ParsedUse& one, const ParsedUse& other) {
+  return config::overlap(one.clients, other.clients) == config::Overlap::certain;
+}
+
+bool conflict(const ParsedUse& recorded, const ParsedUse& use) {
+  return recorded.use.secret() != use.use.secret() ||
+         (!share_a_scope(recorded.use, use.use) && has_same_clients(recorded, use));
+}
+
+const ParsedUse* find_conflict(const Uses& record, const ParsedUse& use) {
+  const auto found =
+      std::ranges::find_if(record, [&](const ParsedUse* entry) { return conflict(*entry, use); });
+  return found == record.end() ? nullptr : *found;
 }
 
 std::string describe_hosts(const KeyUse& use) {

@@ -44,38 +44,37 @@ bool OtherScopes::may_hold_any_of(const config::Clients& seeker) const {
          std::ranges::any_of(successors, names_one);
 }
 
-bool OtherScopes::refuses(const KeyUse& seeker) const {
-  const auto is_refused = [&](const std::string& host) {
-    return may_hold(host) && clients_in(seeker).gets(host);
-  };
+bool OtherScopes::refuses(const config::Clients& seeker) const {
+  const auto is_refused = [&](const std::string& host) { return may_hold(host) && seeker.gets(host); };
   return scopes.empty() && !seeks_footprints &&
-         (successors.empty() || std::ranges::any_of(use.hosts(), is_refused) ||
-          std::ranges::any_of(seeker.hosts(), is_refused));
+         (successors.empty() || std::ranges::any_of(clients.hosts, is_refused) ||
+          std::ranges::any_of(seeker.hosts, is_refused));
 }
 
-std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::vector<KeyUse>& present,
-                                           const KeyUse& use) {
-  const config::Clients own = clients_in(use);
-  std::vector<config::Clients> own_past;
-  for (const KeyRecord::Entry& entry : record.entries()) {
-    if (share_a_scope(entry.use(), use) && !is_among(entry.use(), present))
-      own_past.push_back(clients_in(entry.use()));
+std::vector<OtherScopes> find_other_scopes(const Uses& record, const Uses& present, const ParsedUse& seeker) {
+  const KeyUse& use = seeker.use;
+  const config::Clients& own = seeker.clients;
+  Uses own_past;
+  for (const ParsedUse* entry : record) {
+    if (share_a_scope(entry->use, use) && !is_among(*entry, present)) own_past.push_back(entry);
   }
-  const bool is_present = is_among(use, present);
+  const bool is_present = is_among(seeker, present);
 
   std::vector<OtherScopes> found;
   bool is_older = true;
-  for (const KeyRecord::Entry& entry : record.entries()) {
-    OtherScopes other{.use = entry.use(), .clients = clients_in(entry.use())};
-    is_older &= entry.unused_s() > 0 || !is_same(other.use, use);
+  for (const ParsedUse* entry : record) {
+    is_older &= entry->unused_s > 0 || entry->digest != seeker.digest;
     const bool has_same_keys =
-        other.use.key_fields().empty() || std::ranges::equal(other.use.key_fields(), use.key_fields());
-    if ((has_same_keys && share_a_scope(other.use, use)) || !share_a_host(other.clients, own)) continue;
+        entry->use.key_fields().empty() || std::ranges::equal(entry->use.key_fields(), use.key_fields());
+    if ((has_same_keys && share_a_scope(entry->use, use)) || !share_a_host(entry->clients, own)) continue;
+    OtherScopes other{.use = entry->use, .clients = entry->clients};
     // Of two services that run side by side, the default claims a name's keys for the one that lists it.
-    const bool is_present_default = other.clients.is_default() && is_among(other.use, present);
+    const bool is_present_default = other.clients.is_default() && is_among(*entry, present);
     const bool claims_for_both = is_present && is_present_default;
     Link link = claims_for_both ? Link::none : link_between(own, other.clients);
-    for (const config::Clients& past : own_past) link = std::max(link, link_between(past, other.clients));
+    for (const ParsedUse* past : own_past) {
+      if (link != Link::endpoint) link = std::max(link, link_between(past->clients, other.clients));
+    }
     const bool has_same_port = share_a_port(own, other.clients);
     other.is_beside = link == Link::none && has_same_port && is_present_default;
     other.is_mutual = claims_for_both && (own.is_default() || readable_scopes(use, other.use).empty());
@@ -87,16 +86,15 @@ std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::v
         link == Link::endpoint ? !claims_for_both : link == Link::name && !other.clients.is_default();
     other.seeks_footprints = other.scopes.empty() && !is_surely_moved;
     if (!other.is_beside && link < (other.scopes.empty() ? Link::endpoint : Link::name)) {
-      for (const KeyUse& successor : present) {
-        config::Clients clients = clients_in(successor);
-        if (share_a_scope(successor, other.use) && share_a_port(clients, other.clients))
-          other.successors.push_back(std::move(clients));
+      for (const ParsedUse* successor : present) {
+        if (share_a_scope(successor->use, other.use) && share_a_port(successor->clients, other.clients))
+          other.successors.push_back(successor->clients);
       }
     }
     other.is_near = has_same_port || link != Link::none;
     // Keys that are claimed in both scopes can clash. That must not follow from a new service on another
     // port, nor from an upgrade, which ends every use that lacks `neighbours`.
-    other.always_claims = entry.unused_s() == 0 && !claims_for_both && (has_same_port || is_older) &&
+    other.always_claims = entry->unused_s == 0 && !claims_for_both && (has_same_port || is_older) &&
                           (link == Link::endpoint || other.use.neighbours() != 0);
     if (link != Link::endpoint && !share_a_scope(other.use, use))
       other.clash = claims_for_both || other.use.neighbours() == 0 ? Clash::same_host : Clash::other_service;

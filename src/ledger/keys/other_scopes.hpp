@@ -36,12 +36,11 @@ struct OtherScopes {
   [[nodiscard]] bool may_have_footprint(const std::string& host) const;
   [[nodiscard]] bool may_hold_any_of(const config::Clients& seeker) const;
   /// Whether it makes `seeker` refuse any host.
-  [[nodiscard]] bool refuses(const KeyUse& seeker) const;
+  [[nodiscard]] bool refuses(const config::Clients& seeker) const;
 };
 
 /// For requests that are read by `use`, at a gateway whose services now have the uses `present`.
-std::vector<OtherScopes> find_other_scopes(const KeyRecord& record, const std::vector<KeyUse>& present,
-                                           const KeyUse& use);
+std::vector<OtherScopes> find_other_scopes(const Uses& record, const Uses& present, const ParsedUse& seeker);
 
 /// For an operator: which requests `use` refuses for want of a certificate, and the remedy.
 std::string describe_refusal(const OtherScopes& other, const KeyUse& use);

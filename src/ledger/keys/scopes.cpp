@@ -77,7 +77,7 @@ std::string_view other_key_in(const KeyUse& other, const KeyUse& own, const Keye
 /// Those under which the request may have left a footprint.
 std::set<std::string_view> footprint_keys(const KeyEditions::Edition& edition, const KeyedRequest& request) {
   std::set<std::string_view> keys;
-  for (const OtherScopes& other : edition.others) {
+  for (const OtherScopes& other : edition.relations().others) {
     if (!other.may_have_footprint(config::host_in(request.host))) continue;
     const std::string_view other_key = other_key_in(other.use, edition.use, request);
     keys.insert(other_key.empty() ? request.key : other_key);
@@ -277,20 +277,19 @@ std::optional<std::vector<Scope>> scopes_of(const KeyEditions::Edition& edition,
   };
   add(edition.scopes.front(), 1, true);
   if (edition.scopes.size() > 1) add(edition.scopes.back(), 0, true);
-  if (edition.others.empty() && edition.recorded_clients.empty()) return scopes;
+  const auto& [others, recorded, own_recorded] = edition.relations();
+  if (others.empty() && recorded.empty()) return scopes;
 
   const std::string name = config::host_in(host.value_or(""));
-  const auto gets_host = [&](const config::Clients& clients) { return clients.gets(name); };
-  if (host && !edition.recorded_clients.empty() && std::ranges::none_of(edition.recorded_clients, gets_host))
-    return std::nullopt;
+  const auto gets_host = [&](const ParsedUse* use) { return use->clients.gets(name); };
+  if (host && !recorded.empty() && std::ranges::none_of(recorded, gets_host)) return std::nullopt;
   // Until it is recorded, a gateway that has not reloaded finds only what is claimed in the scopes that it
   // knows.
-  const bool is_unknown = host && !edition.recorded_clients.empty() &&
-                          std::ranges::none_of(edition.own_recorded_clients, gets_host);
-  for (const OtherScopes& other : edition.others) {
+  const bool is_unknown = host && !recorded.empty() && std::ranges::none_of(own_recorded, gets_host);
+  for (const OtherScopes& other : others) {
     if (is_unknown && other.is_near && other.may_have_footprint(name)) return std::nullopt;
     if (other.seeks_footprints || (other.is_beside && !host)) continue;
-    if (!(host ? other.may_hold(name) : other.may_hold_any_of(clients_in(edition.use)))) continue;
+    if (!(host ? other.may_hold(name) : other.may_hold_any_of(edition.clients))) continue;
     if (host && other.scopes.empty()) return std::nullopt;
     for (const config::KeyScope& rule : other.scopes)
       add(rule, 0, other.always_claims || (is_unknown && other.is_near), &other,

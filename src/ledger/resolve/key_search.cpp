@@ -95,9 +95,9 @@ bool includes(const KeyScope& scope, const KeyScope& other) {
 
 /// The usual spellings of the names that the service may have taken from others.
 std::set<std::string> moved_hosts(const KeyEditions::Edition& edition, std::uint16_t port) {
-  const config::Clients own = clients_in(edition.use);
+  const config::Clients& own = edition.clients;
   std::set<std::string> spellings;
-  for (const OtherScopes& other : edition.others) {
+  for (const OtherScopes& other : edition.relations().others) {
     for (const auto* hosts : {&own.hosts, &other.clients.hosts}) {
       for (const std::string& host : *hosts) {
         if (own.gets(host) && other.may_hold(host)) spellings.insert({host, absl::StrCat(host, ":", port)});

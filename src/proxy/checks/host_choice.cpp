@@ -19,11 +19,13 @@ HostChoice::HostChoice(const wire::Service& service)
   const std::string port =
       endpoint.port == (serves_https_ ? 443 : 80) ? "" : fmt::format(":{}", endpoint.port);
   if (is_known_) names_.push_back(service.health_host());
+  std::set<std::string> listed(names_.begin(), names_.end());
+  std::set<std::string> guessed;
   const auto add = [&](const std::string& name) {
     const bool is_wildcard = name.starts_with('*');
-    std::vector<std::string>& list = is_wildcard ? guesses_ : names_;
     const std::string host = (is_wildcard ? "www" + name.substr(1) : name) + port;
-    if (std::ranges::count(list, host) == 0) list.push_back(host);
+    if ((is_wildcard ? guessed : listed).insert(host).second)
+      (is_wildcard ? guesses_ : names_).push_back(host);
   };
   std::ranges::for_each(service.hosts(), add);
   if (serves_https_)
@@ -42,8 +44,10 @@ std::string HostChoice::describe() const {
 }
 
 void HostChoice::resume(const HostChoice& before) {
+  const std::multiset<std::string> earlier(before.names_.begin(), before.names_.end());
+  const std::multiset<std::string> listed(names_.begin(), names_.end());
   for (const std::string& guess : guesses_) {
-    if (std::ranges::count(before.names_, guess) > std::ranges::count(names_, guess)) names_.push_back(guess);
+    if (earlier.count(guess) > listed.count(guess)) names_.push_back(guess);
   }
   for (const std::string& name : names_) {
     if (before.failing_.contains(name)) failing_.insert(name);
