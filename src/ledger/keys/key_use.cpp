@@ -65,6 +65,8 @@ bool is_among(const ParsedUse& use, const Uses& uses) {
 }
 
 bool has_same_clients(const ParsedUse& one, const ParsedUse& other) {
+  // A default service and one that lists hosts overlap only by default, which takes long to find out.
+  if (one.clients.is_default() != other.clients.is_default()) return one.use.service() == other.use.service();
   return config::overlap(one.clients, other.clients) == config::Overlap::certain;
 }
 

@@ -28,6 +28,12 @@ Duration pause_after(size_t unconfirmed) {
   return unconfirmed <= 2 ? 0s : kPeriod * (1 << std::min<size_t>(unconfirmed - 2, 16));
 }
 
+Duration thread_time() {
+  timespec used{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 std::vector<Field> check_fields(const HostChoice& host) {
   std::vector<Field> fields{{"Host", host.name()}, {"User-Agent", "seawall-health"}};
   if (host.says_https()) fields.push_back({"X-Forwarded-Proto", "https"});
@@ -91,6 +97,7 @@ struct HealthChecks::Target {
   std::string manner;  // with the next, all that decides how it is checked
   std::string names;
   bool has_begun = false;
+  bool awaits_turn = false;
   int trial_requests = 0;  // since the last trial
   CheckConnection checks;
   CheckConnection trials;
@@ -105,13 +112,17 @@ HealthChecks::HealthChecks(Loop& loop, const wire::Setup& setup, UnconfirmedRequ
                .poller = Poller()},
       on_trial_(std::move(on_trial)),
       recall_(std::move(recall)),
-      watch_(loop, context_.poller.fd(), [this] { context_.poller.poll({}); }),
+      next_round_(loop, [this](Instant) { advance([] {}); }),
+      changes_(loop, kTickPeriod, [this] { on_change(); }),
+      watch_(loop, context_.poller.fd(), [this] { advance([this] { context_.poller.poll({}); }); }),
       ticker_(loop, kTickPeriod, [this](Instant now) {
-        context_.poller.poll({});  // first, so that a pause of this process is not blamed on an application
-        for (const auto& target : targets_) {
-          target->checks.tick(now);
-          target->trials.tick(now);
-        }
+        advance([&] {
+          context_.poller.poll({});  // first, so that a pause of this process is not blamed on an application
+          for (const auto& target : targets_) {
+            target->checks.tick(now);
+            target->trials.tick(now);
+          }
+        });
         std::erase_if(context_.permits, [](const auto& one) { return one.second.expired(); });
         context_.abandoned.sweep();
       }) {
@@ -128,7 +139,9 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
   for (const auto& target : before) {
     target->checks.close();
     target->trials.close();
+    target->awaits_turn = false;
   }
+  std::erase_if(due_, [](const Target* target) { return !target->awaits_turn; });
   for (const auto& target : targets_) {
     if (std::exchange(target->has_begun, true)) continue;
     target->checking = watch(*target);
@@ -136,6 +149,20 @@ void HealthChecks::reconfigure(const wire::Setup& setup) {
     target->trying = run_trials(*target);
     target->trying.start();
   }
+  advance([] {});
+}
+
+void HealthChecks::advance(const std::function<void()>& work) {
+  const Duration before = thread_time();
+  work();
+  while (!due_.empty() && pace_.take_turn(Clock::now())) {
+    Target& target = *due_.front();
+    due_.pop_front();
+    target.awaits_turn = false;
+    target.checks.fiber().wake();
+  }
+  pace_.note_work(thread_time() - before, Clock::now());
+  if (!due_.empty()) next_round_.set_no_later_than(Clock::now() + CheckPace::kRound);
 }
 
 void HealthChecks::add_targets(const wire::Service& service, Targets& before,
@@ -197,6 +224,8 @@ Task<> HealthChecks::watch(Target& target) {
   while (true) {
     while (!target.path.empty() && context_.unconfirmed_requests.bars(target.finding.application))
       co_await fiber.wait(Clock::now());  // for the next tick
+    due_.push_back(&target);
+    for (target.awaits_turn = true; target.awaits_turn;) co_await fiber.wait(Fiber::kNever);
     const Instant next = Clock::now() + kPeriod;
     const std::optional<bool> passed = co_await check(target);
     SharedPermit of_connection = target.is_passthrough ? target.checks.unused_permit() : nullptr;
@@ -210,7 +239,7 @@ Task<> HealthChecks::watch(Target& target) {
   }
 }
 
-void HealthChecks::note_check(Target& target, bool passed) const {
+void HealthChecks::note_check(Target& target, bool passed) {
   const Evidence before = target.evidence();
   const bool was_sick = target.is_sick();
   Finding& finding = target.finding;
@@ -225,7 +254,7 @@ void HealthChecks::note_check(Target& target, bool passed) const {
                  is_sick ? "failing its health check" : "healthy again",
                  is_sick && target.checks.protocol() == Protocol::http2 ? " over HTTP/2" : "");
   }
-  if (target.evidence() != before) on_change();
+  if (target.evidence() != before) changes_.request();
 }
 
 Task<std::optional<bool>> HealthChecks::check(Target& target) {

@@ -1,12 +1,14 @@
-// Checks each application once a second: by connecting, or with a GET if its service has a health path.
-// Also runs the trials of proxy/checks/body_trial.hpp that shards ask for.
+// Checks each application once a second, as far as CheckPace allows: by connecting, or with a GET if its
+// service has a health path. Also runs the trials of proxy/checks/body_trial.hpp that shards ask for.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 
 #include "base/loop.hpp"
 #include "proxy/checks/body_trial.hpp"
+#include "proxy/checks/check_pace.hpp"
 #include "proxy/worker/context.hpp"
 
 namespace seawall::proxy {
@@ -57,7 +59,7 @@ class HealthChecks {
     return context_.permits.count(application);
   }
 
-  /// A check has taken an application in or out.
+  /// Checks have taken applications in or out.
   std::function<void()> on_change = [] {};
 
  private:
@@ -67,8 +69,10 @@ class HealthChecks {
   /// Takes those that can stay out of `before`, whose findings were `found`.
   void add_targets(const wire::Service& service, Targets& before, const std::vector<Finding>& found);
   void introduce(Target& target, const std::vector<Finding>& found) const;
+  /// Does some of the checks' work, and begins those that have waited for their turn.
+  void advance(const std::function<void()>& work);
   Task<> watch(Target& target);
-  void note_check(Target& target, bool passed) const;
+  void note_check(Target& target, bool passed);
   /// Nothing if the check could not be sent.
   static Task<std::optional<bool>> check(Target& target);
   Task<> run_trials(Target& target);
@@ -79,6 +83,10 @@ class HealthChecks {
   Recall recall_;
   bool has_started_ = false;
   Targets targets_;
+  CheckPace pace_;
+  std::deque<Target*> due_;  // they wait for their turn
+  Timer next_round_;
+  Batcher changes_;
   ReadWatch watch_;
   Ticker ticker_;
 };
