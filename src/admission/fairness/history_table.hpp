@@ -136,8 +136,11 @@ class HistoryTable {
       if (entry.history >= least * span)
         rates.push_back({entry.id, static_cast<float>(entry.history / span)});
     }
+    if (rates.size() > most) {
+      std::ranges::nth_element(rates, rates.begin() + most, std::greater(), &UsualRate::per_s);
+      rates.resize(most);
+    }
     std::ranges::sort(rates, std::greater(), &UsualRate::per_s);
-    rates.resize(std::min(rates.size(), most));
     return rates;
   }
   /// Of each entry that has been touched since then.

@@ -40,8 +40,6 @@ void Roster::handle_session(const mesh::Peer& peer, Instant now) {
 void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now) {
   if (from.role == config::Role::site) return;
   if (message.has_beacon() && from.role == config::Role::gateway) take_beacon(from, message.beacon(), now);
-  if (message.has_regulars() && from.role == config::Role::gateway)
-    take_regulars(from.id, message.regulars());
   if (message.testimony().is_outnumbered() && from.role == config::Role::controller)
     outnumbered_[from.id] = now;
   for (const std::uint32_t id : message.testimony().silent_gateways()) {
@@ -60,27 +58,6 @@ void Roster::take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beaco
                     {beacon.closed_services().begin(), beacon.closed_services().end()},
                     beacon.takes_regulars(),
                     {beacon.filling_services().begin(), beacon.filling_services().end()}};
-}
-
-void Roster::take_regulars(NodeId from, const v1::GatewayMessage::Regulars& listed) {
-  if (std::cmp_not_equal(listed.addresses_size(), listed.lengths().size())) return;
-  std::vector<Prefix>& regulars = entries_[from].regulars = {};
-  for (int index = 0; index < listed.addresses_size(); ++index) {
-    const ByteView address = as_bytes(listed.addresses(index));
-    if (address.size() != 4 && address.size() != 16) continue;
-    regulars.emplace_back(IpAddress::from_bytes(address),
-                          std::min<std::uint8_t>(listed.lengths()[index], 8 * address.size()));
-  }
-  has_new_regulars_ = true;
-}
-
-void Roster::give_regulars() {
-  std::vector<Prefix> all;
-  for (const auto& [id, entry] : entries_) {
-    if (config_.find_gateway(id) != nullptr)
-      all.insert(all.end(), entry.regulars.begin(), entry.regulars.end());
-  }
-  edge_.set_regulars(all);
 }
 
 void Roster::refresh(Instant now) {
@@ -104,7 +81,6 @@ void Roster::refresh(Instant now) {
   }
   for (size_t slot = slots_.size(); slot < slots_before; ++slot) edge_.set_keys(slot, {}, {});
   count_gone_flows(now);
-  if (std::exchange(has_new_regulars_, false)) give_regulars();
   for (const config::Service& service : config_.services) {
     std::optional<Doors> doors = doors_for(service);
     if (doors && edge_.flow_fullness() >= 1) doors = Doors{.refused_share = 1};

@@ -62,15 +62,12 @@ class Roster {
     std::uint64_t beacon_position = 0;
     Instant last_beacon;
     std::optional<Room> room;
-    std::vector<Prefix> regulars;
     std::map<NodeId, Instant> accusers;
     std::optional<Silence> missed;  // since we last reached it, if ever
     bool declared_dead = false;
   };
 
   void take_beacon(const mesh::Peer& from, const v1::GatewayMessage::Beacon& beacon, Instant now);
-  void take_regulars(NodeId from, const v1::GatewayMessage::Regulars& listed);
-  void give_regulars();
   void count_gone_flows(Instant now);
   void give_keys(filter::GatewaySlot slot, NodeId gateway);
   [[nodiscard]] bool quorum_accuses(Entry& entry, Instant now) const;
@@ -85,7 +82,6 @@ class Roster {
   std::map<NodeId, Instant> outnumbered_;  // when each controller last said so
   std::map<RunId, Instant> last_gone_;
   size_t excess_gone_flows_ = 0;
-  bool has_new_regulars_ = false;
   std::vector<NodeId> slots_;  // the gateways by their number in cookies, and zero for a free one
 };
 

@@ -59,6 +59,8 @@ void SiteLogic::handle(mesh::Topic topic, const mesh::Peer& from, ByteView paylo
     const auto message = mesh::decode<v1::DirectoryMessage>(payload);
     if (message && from.role == config::Role::gateway) handle_directory(from, *message, now);
   } else if (const auto message = mesh::decode<v1::GatewayMessage>(payload)) {
+    if (message->has_regulars() && from.role == config::Role::gateway)
+      return regulars_.take(from.id, message->regulars(), now);
     const auto lock = flows_.lock();
     flows_.roster().handle(from, *message, now);
     if (message->has_beacon()) refresh(now);
@@ -86,6 +88,7 @@ void SiteLogic::tick(Instant now) {
   }
   if (now >= next_offer_) offer_copies(now);
   if (now >= next_dead_ends_) tell_dead_ends(now);
+  regulars_.tick(now);
   flow_resetter_.tick(now);
   orphans_.tick(now);
   for (const auto& forwarder : forwarders_) {

@@ -8,6 +8,7 @@
 #include "flows/site/flow_resetter.hpp"
 #include "flows/site/forwarder.hpp"
 #include "flows/site/orphans.hpp"
+#include "flows/site/regular_lists.hpp"
 
 namespace seawall::flows {
 
@@ -53,6 +54,7 @@ class SiteLogic {
   Subscriber subscriber_;
   FlowResetter flow_resetter_;
   std::vector<std::unique_ptr<Forwarder>> forwarders_;
+  RegularLists regulars_{config_, edge_};
   Orphans orphans_{roster()};
   std::uint64_t orphans_reset_ = 0;
   Silence roll_call_;

@@ -13,6 +13,8 @@ constexpr std::string_view kVersion1 = "seawall regulars 1";
 constexpr std::string_view kVersion2 = "seawall regulars 2";
 constexpr float kRateInVersion1 = 10;
 
+/// Of a site, which gets much the same list from every gateway.
+constexpr Duration kTimeForAPrefix = 40us;
 constexpr float kLeastRate = 1;
 constexpr double kAgeOfTheFile = 20;  // seconds
 
@@ -26,14 +28,15 @@ Regulars::Regulars(Loop& loop, Path file, admission::Sources& sources)
   load();
 }
 
-std::optional<std::vector<Prefix>> Regulars::for_sites(const std::vector<Prefix>& partners, Instant now) {
+std::optional<std::vector<Prefix>> Regulars::for_sites(const config::MeshConfig& config, Instant now) {
   if (now < next_for_sites_) return std::nullopt;
-  next_for_sites_ = now + 10s;
-  std::vector<Prefix> prefixes = partners;
+  std::vector<Prefix> prefixes = config.gateway.partners;
   for (const auto& [source, rate] : sources_.regulars(admission::Sources::kRegularRate, now)) {
     if (sources_.judge(source, {}, now).standing < admission::Standing::regular) continue;
     prefixes.push_back(admission::prefix_of(source));
   }
+  next_for_sites_ =
+      now + std::max<Duration>(10s, kTimeForAPrefix * std::ssize(prefixes) * std::ssize(config.gateways()));
   return prefixes;
 }
 

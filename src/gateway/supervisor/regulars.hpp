@@ -4,6 +4,7 @@
 #include "admission/fairness/sources.hpp"
 #include "base/loop.hpp"
 #include "base/state_file.hpp"
+#include "config/mesh_config.hpp"
 
 namespace seawall::gateway {
 
@@ -12,8 +13,9 @@ class Regulars {
   /// The file is only a head start, so one that is missing or unreadable is no error.
   Regulars(Loop& loop, Path file, admission::Sources& sources);
 
-  /// Those whose connections pass a closed door. Nothing if it has given them in the last 10 s.
-  std::optional<std::vector<Prefix>> for_sites(const std::vector<Prefix>& partners, Instant now);
+  /// Those whose connections pass a closed door. Nothing if it has given them in the last 10 s, or
+  /// longer if they are many.
+  std::optional<std::vector<Prefix>> for_sites(const config::MeshConfig& config, Instant now);
 
  private:
   void load();

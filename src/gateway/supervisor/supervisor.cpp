@@ -342,7 +342,7 @@ void Supervisor::offer_room(const std::vector<bool>& healthy) {
     open[index] = healthy[index] && !admission_.supervisor().passes_on(index);
   if (!shut) room.closed_services = closed_services(node_.config(), setup_, open);
   if (room.takes_regulars && room.bearable < 1) {
-    if (const auto regulars = regulars_.for_sites(node_.config().gateway.partners, Clock::now()))
+    if (const auto regulars = regulars_.for_sites(node_.config(), Clock::now()))
       handlers_.on_regulars(*regulars);
   }
   const std::vector<std::string> missing = missing_applications();
