@@ -77,6 +77,21 @@ bool share_a_port(const Clients& one, const Clients& other) {
   return std::ranges::find_first_of(one.endpoints, other.endpoints, {}, port, port) != one.endpoints.end();
 }
 
+HostFilter::HostFilter(const Clients& clients) {
+  for (const std::string& host : clients.hosts) {
+    names_.insert(host);
+    domains_.insert(domain_of(host));
+    if (host.starts_with('*')) wildcards_.insert(domain_of(host));
+  }
+}
+
+bool HostFilter::may_share_any_of(const std::vector<std::string>& hosts) const {
+  return names_.empty() || std::ranges::any_of(hosts, [this](const std::string& host) {
+           return names_.contains(host) ||
+                  (host.starts_with('*') ? domains_ : wildcards_).contains(domain_of(host));
+         });
+}
+
 Overlap overlap(const Clients& one, const Clients& other) {
   if (one.service == other.service) return Overlap::certain;
   if (!share_an_endpoint(one, other) || !share_a_host(one, other)) return Overlap::none;

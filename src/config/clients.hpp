@@ -2,6 +2,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_set>
 
 #include "config/mesh_config.hpp"
 
@@ -29,6 +30,20 @@ bool share_a_host(const Clients& one, const Clients& other);
 bool share_an_endpoint(const Clients& one, const Clients& other);
 /// If so, a change in DNS can take a client from one to the other.
 bool share_a_port(const Clients& one, const Clients& other);
+
+/// Rules out most services that share no host with some clients, far quicker than clients_of() would.
+class HostFilter {
+ public:
+  /// It refers to `clients`.
+  explicit HostFilter(const Clients& clients);
+
+  [[nodiscard]] bool may_share_any_of(const std::vector<std::string>& hosts) const;
+
+ private:
+  std::unordered_set<std::string_view> names_;
+  std::unordered_set<std::string_view> domains_;  // of those
+  std::unordered_set<std::string_view> wildcards_;
+};
 
 enum class Overlap : std::uint8_t {
   none,

@@ -136,10 +136,11 @@ void check_key_fields(const std::string& service, const KeySettings& earlier, co
 
 std::string describe_neighbours(const MeshConfig& mesh, const Service& service) {
   const Clients own = clients_of(mesh, service);
+  const HostFilter filter(own);
   std::set<std::string> lines;
   for (const Service& other : mesh.services) {
     if (other.endpoint == service.endpoint || other.endpoint.port != service.endpoint.port ||
-        other.hosts.empty() || !uses_ledger(mesh, other))
+        other.hosts.empty() || !uses_ledger(mesh, other) || !filter.may_share_any_of(other.hosts))
       continue;
     const Clients clients = clients_of(mesh, other);
     if (!share_a_host(own, clients)) continue;

@@ -1,5 +1,6 @@
 #include "config/services.hpp"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -8,6 +9,9 @@
 
 namespace seawall::config {
 namespace {
+
+/// Of all services together. A gateway serves no new client while it takes them up.
+constexpr size_t kMaxHosts = 50'000;
 
 /// The last label begins with a letter, so a mistyped address is no name.
 bool is_host_name(absl::string_view name) {
@@ -33,7 +37,9 @@ std::vector<std::string> read_hosts(const TomlValue& list) {
   return hosts;
 }
 
-void check_sharing(TomlTable& table, const Service& service, const Service& other) {
+/// `hosts` are those of `service`.
+void check_sharing(TomlTable& table, const Service& service, const absl::flat_hash_set<std::string>& hosts,
+                   const Service& other) {
   const auto refuse = [&](std::string_view reason) {
     table.require("address").fail(fmt::format("and port belong to {} too, {}", other.name, reason));
   };
@@ -42,8 +48,10 @@ void check_sharing(TomlTable& table, const Service& service, const Service& othe
     refuse(R"(but a service with protocol = "tcp" needs a port of its own)");
   if (service.tls.has_value() != other.tls.has_value()) refuse("so both need a certificate, or neither");
   if (service.hosts.empty() && other.hosts.empty()) refuse("so one of them needs hosts = [...]");
-  if (const auto same = std::ranges::find_first_of(service.hosts, other.hosts); same != service.hosts.end())
-    table.require("hosts").fail(fmt::format("names {}, as {} does at the same address", *same, other.name));
+  for (const std::string& host : other.hosts) {
+    if (hosts.contains(host))
+      table.require("hosts").fail(fmt::format("names {}, as {} does at the same address", host, other.name));
+  }
 }
 
 }  // namespace
@@ -55,16 +63,22 @@ void read_front(TomlTable& table, Service& service, const std::vector<Service>& 
     if (const auto value = table.find(key); value && service.protocol == Protocol::tcp)
       value->fail(R"(cannot be used with protocol = "tcp", whose connections the gateway does not open)");
   }
-  if (const auto hosts = table.find("hosts")) service.hosts = read_hosts(*hosts);
+  if (const auto list = table.find("hosts")) service.hosts = read_hosts(*list);
   const auto client_ca = table.find("client_ca");
   if (table.find("certificate") || table.find("key") || client_ca) {
     service.tls = {folder / table.require("certificate").text(), folder / table.require("key").text()};
     if (client_ca) service.tls->client_ca = folder / client_ca->text();
   }
+  const absl::flat_hash_set<std::string> hosts(service.hosts.begin(), service.hosts.end());
+  size_t count = service.hosts.size();
   for (const Service& other : earlier) {
+    count += other.hosts.size();
     if (std::ranges::any_of(service.endpoints(), [&](const Endpoint& one) { return other.is_at(one); }))
-      check_sharing(table, service, other);
+      check_sharing(table, service, hosts, other);
   }
+  if (count > kMaxHosts)
+    table.require("hosts").fail(
+        fmt::format("makes {} names in all services, and {} is the most; use wildcards", count, kMaxHosts));
 }
 
 Application read_application_address(const TomlValue& value) {

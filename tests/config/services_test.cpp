@@ -32,6 +32,14 @@ TEST(Services, NamesAreReadInAnyCase) {
   EXPECT_EQ(with_second("port = 22\nprotocol = 'TCP'").services.at(1).protocol, Protocol::tcp);
 }
 
+TEST(Services, MayListOnlySoManyHosts) {
+  std::string hosts = kTls + "hosts = [";
+  for (int number = 0; number < 50'000; ++number) hosts += "'m" + std::to_string(number) + "',\n";
+  EXPECT_EQ(with_second(hosts + "]").services.at(1).hosts.size(), 50'000);
+  EXPECT_THAT([&] { with_second(hosts + "'more']"); },
+              ThrowsMessage<InputError>(HasSubstr("50000 is the most")));
+}
+
 TEST(Services, BadCombinationsNameTheCause) {
   const std::string twice =
       kTls + "hosts = 'a.example'\n[[service]]\nname = 'b'\naddress = '203.0.113.1'\nhosts = 'A.example'\n" +
