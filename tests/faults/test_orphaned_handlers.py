@@ -1,10 +1,11 @@
-"""Handlers run on after their shard or gateway has ended."""
+"""Handlers run on after their connection, their shard or their gateway has ended."""
 import threading
 
 import pytest
 
 from rig.client import tally
 from rig.mesh import Mesh, Service
+from rig.network import drop, stop_dropping
 from rig.shell import require, sh, together, until
 
 LIMIT = 4
@@ -47,3 +48,18 @@ def test_handlers_of_an_earlier_run_keep_their_places_until_they_end(fault):
     assert len(begun) == LIMIT, labels
     may_end.set()
     assert until(lambda: mesh.ask(timeout=60).status == 200, 90)
+
+
+def test_unconfirmed_requests_keep_their_permits_when_a_partition_ends_their_connections():
+    """The server answers probes, as it would beside one frozen process. `ss` stands in for a minute of silence."""
+    mesh = Mesh(extra="[gateway]\napplication_timeout_s = 3\n").up()
+    may_end, begun = block_handlers(mesh)
+    require(until(lambda: mesh.ask("/slow", timeout=60).status == 504 and begun, 90), "no handler began")
+    require(until(lambda: sh("ss -Htn state fin-wait-2 dport = 8080", "a1") and not sh("ss -Htn state fin-wait-1", "a1"), 60), "the close did not arrive")
+    drop("app-a", "tcp dport 8080")
+    sh("ss -Kt dport = 8080", "a1")
+    stop_dropping("app-a")
+    require(until(lambda: mesh.ask(timeout=60).status == 200, 90), "the server is not served again")
+    assert not until(lambda: mesh.local("a1").get("cap", {}).get("unread") == 0, 5)
+    may_end.set()
+    assert until(lambda: mesh.local("a1").get("cap", {}).get("unread") == 0, 90)

@@ -19,11 +19,13 @@ void Custody::handle(ShardIndex shard, const Note& note) {
       if (shards_.id(id.index).generation == id.generation)
         shards_.send(id.index, ipc::Subject::admission, ipc::bytes_of(Order{Order::Kind::release, number}));
     };
-    handlers_.on_lost(SharedPermit(this, lifetime_.guard(release)), note.application);
+    const auto listed = unconfirmed_[shard].find(note.permit);
+    handlers_.on_lost(SharedPermit(this, lifetime_.guard(release)), note.application,
+                      listed != unconfirmed_[shard].end() ? std::optional(*listed->second) : std::nullopt);
   } else {
     handlers_.on_silence(note.application);
     if (!note.own_end) return;
-    const SharedPermit& permit = unconfirmed_[shard][note.permit] = std::make_shared<bool>();
+    const SharedPermit permit = unconfirmed_[shard][note.permit] = std::make_shared<Endpoint>(*note.own_end);
     handlers_.on_unconfirmed(*note.own_end, note.application, permit);
   }
 }

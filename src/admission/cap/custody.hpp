@@ -20,8 +20,9 @@ class Custody {
     /// That request has arrived whole on this connection. `permit` lasts until it is settled.
     std::function<void(const Endpoint& own_end, const Endpoint& application, const SharedPermit& permit)>
         on_unconfirmed = [](auto&&...) {};
-    /// A request's connection is gone.
-    std::function<void(SharedPermit, const Endpoint& application)> on_lost = [](auto&&...) {};
+    /// A request's connection is gone. It has an `own_end` if on_unconfirmed() was told one.
+    std::function<void(SharedPermit, const Endpoint& application, const std::optional<Endpoint>& own_end)>
+        on_lost = [](auto&&...) {};
     /// A request's shard has died.
     std::function<void(const SharedPermit&, const std::function<bool(const Endpoint&)>& may_have_it)>
         on_orphaned = [](auto&&...) {};
@@ -65,8 +66,8 @@ class Custody {
   UnreadBound unread_bound_{counts_};
   std::uint32_t held_ = 0;
   Handlers handlers_;
-  /// For each shard, stand-ins for its permits, by their numbers.
-  using Unconfirmed = absl::flat_hash_map<std::uint64_t, SharedPermit>;
+  /// For each shard, stand-ins for its permits, by their numbers. Each has this end of its connection.
+  using Unconfirmed = absl::flat_hash_map<std::uint64_t, std::shared_ptr<Endpoint>>;
   std::vector<Unconfirmed> unconfirmed_;
   Lifetime lifetime_;
 };

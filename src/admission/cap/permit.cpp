@@ -40,8 +40,9 @@ Permit::~Permit() {
     settle(Clock::now() + kSlack);
   } else {
     ShardEnd& shard = *shard_;
-    shard.send({Note::Kind::lost, ++shard.last_number_, application_});
-    shard.lost_.emplace(shard.last_number_, std::move(*this));
+    const std::uint64_t number = number_ != 0 ? number_ : ++shard.last_number_;
+    shard.send({Note::Kind::lost, number, application_});
+    shard.lost_.emplace(number, std::move(*this));
   }
 }
 

@@ -93,6 +93,12 @@ void Orphans::hold(std::shared_ptr<void> permit) {
   next_look_.set(Clock::now() + kPeriod);  // by when a dying process has closed all its sockets
 }
 
+void Orphans::hold_for(const Connection& connection, std::shared_ptr<void> permit) {
+  held_.push_back(std::move(permit));
+  awaited_.try_emplace(connection);
+  next_look_.set_no_later_than(Clock::now() + kPeriod);
+}
+
 Orphans::Listing Orphans::list(Instant now) const {
   Listing listing;
   for (const std::uint8_t family : {AF_INET, AF_INET6}) {

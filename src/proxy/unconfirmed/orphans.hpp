@@ -35,6 +35,8 @@ class Orphans {
 
   /// Keeps a permit while the connections to applications that are orphans now may need it.
   void hold(std::shared_ptr<void> permit);
+  /// The same for a connection that this host has given up, as it does in a long partition.
+  void hold_for(const Connection& connection, std::shared_ptr<void> permit);
   [[nodiscard]] const std::vector<std::shared_ptr<void>>& held() const { return held_; }
 
   /// Those at the far ends of the connections that it watches.

@@ -211,7 +211,9 @@ UnconfirmedRequests::Prober* UnconfirmedRequests::find(const Endpoint& applicati
   return found == probers_.end() ? nullptr : found->second.get();
 }
 
-void UnconfirmedRequests::hold(SharedPermit permit, const Endpoint& application) {
+void UnconfirmedRequests::hold(SharedPermit permit, const Endpoint& application,
+                               const std::optional<Endpoint>& own_end) {
+  if (own_end) orphans_.hold_for({*own_end, application}, permit);
   watch(application).hold(std::move(permit));
 }
 

@@ -44,8 +44,8 @@ class UnconfirmedRequests {
   /// host takes no connection for minutes.
   void reconfigure(const wire::Setup& setup);
 
-  /// Keeps a permit until that application has caught up.
-  void hold(SharedPermit permit, const Endpoint& application);
+  /// Keeps a permit until that application has caught up, and has let go of the connection from `own_end`.
+  void hold(SharedPermit permit, const Endpoint& application, const std::optional<Endpoint>& own_end = {});
   /// For a request whose shard has died, so that the kernel may have kept its connection.
   void hold_orphaned(const SharedPermit& permit, const std::function<bool(const Endpoint&)>& may_have_it);
   /// For the requests of the previous run. Call it right after the start.
