@@ -1,0 +1,13 @@
+# A gateway that had missed a new site hung the connections that moved there
+
+**Found by** a model tester. The gateway was down while the site was added, and returned with its old profile. When the old site died, 25 of 60 connections hung.
+
+**Cause.** The gateway refuses the unknown site, which so lacks its flows. The leader compared only [what sites' files lack](../flows/stale-site-hangs-moved-connections.md).
+
+**Fix.** A site reports the gateways that its run has never met. If the leader has reached one for 2 s, it counts as unknown to that site, and the existing
+rules apply: the site does not begin to announce, new clients avoid the gateway, `status` names both, and drains that would rely on the site are refused.
+"Never met" and not "out of reach", or each partition would steer all clients to a few gateways.
+
+**Still open.** Connections that the gateway takes in its first seconds, or as the only one with room, still hang if they move.
+
+**Test.** `test_new_clients_avoid_a_gateway_that_does_not_know_an_announcing_site`.
