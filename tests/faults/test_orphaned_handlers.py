@@ -6,7 +6,7 @@ import pytest
 from rig.client import tally
 from rig.mesh import Mesh, Service
 from rig.network import drop, stop_dropping
-from rig.shell import require, sh, together, until
+from rig.shell import background, require, sh, together, until
 
 LIMIT = 4
 
@@ -63,3 +63,16 @@ def test_unconfirmed_requests_keep_their_permits_when_a_partition_ends_their_con
     assert not until(lambda: mesh.local("a1").get("cap", {}).get("unread") == 0, 5)
     may_end.set()
     assert until(lambda: mesh.local("a1").get("cap", {}).get("unread") == 0, 90)
+
+
+def test_a_handler_that_has_confirmed_its_request_keeps_its_place_when_its_shard_dies():
+    mesh = Mesh(extra="[gateway]\napplication_timeout_s = 600\n[gateway.service.payments]\nmax_in_flight = 1\nexpect_continue = true\n").up()
+    may_end, begun = block_handlers(mesh)
+    background(until, lambda: begun or mesh.ask("/slow", timeout=60) and begun, 90)
+    require(until(lambda: begun, 90), "the handler did not begin")
+    for _ in range(3):  # each waits for the place, for longer than the shard needs to notice the silence
+        require(mesh.ask(timeout=60).status != 200, "the limit does not hold")
+    end_the_run(mesh, "shard_dies")
+    assert not until(lambda: mesh.ask(timeout=60).status == 200, 6)
+    may_end.set()
+    assert until(lambda: mesh.ask(timeout=60).status == 200, 90)
