@@ -13,6 +13,10 @@ constexpr double kSiblingBand = 0.3;
 constexpr double kRefillS = 1.5;
 /// Of the reserve. Newcomers at the bottom of a deeper one would get 503, in place of a reset.
 constexpr double kBacklog = 0.3;
+/// A client that moves costs a handshake, which is several requests' work. So no more move in a second than
+/// this much of the gateway's share, and a few.
+constexpr double kMovedShare = 0.02;
+constexpr double kFewMoves = 100;
 
 /// Falls from 1 to 0 as `load` rises through the `band` above `level`.
 double taper(double load, double level, double band) {
@@ -71,9 +75,10 @@ double Door::share_to_move(const Surroundings& loads, const Tick& tick) {
       std::max(kBusyLoad, loads.mesh.asked(level) / loads.mesh.home + kBalancingBand / 2);
   const double excess = loads.origin.asked(level) / loads.origin.home - tolerated;
   lasting_excess_.add(excess, tick.elapsed);
-  if (rationing_ || light_load(loads.mesh) > kFullLoad) return 0;
+  if (rationing_ || tick.is_behind || light_load(loads.mesh) > kFullLoad) return 0;
   const bool backlog = loads.gateway.waiting > 3 * std::sqrt(tick.share);
-  return std::clamp(2 * std::min(excess, backlog ? excess : lasting_excess_.value), 0.0, backlog ? 1 : 0.2);
+  const double most = std::min(backlog ? 1 : 0.2, kMovedShare + kFewMoves / std::max(tick.share, 1.0));
+  return std::clamp(2 * std::min(excess, backlog ? excess : lasting_excess_.value), 0.0, most);
 }
 
 void Door::update(const Surroundings& loads, const Tick& tick) {

@@ -20,7 +20,8 @@ struct Tick {
   Duration elapsed{};
   double share = 0;
   double first_requests = 0;  ///< Light ones, a second.
-  double widest_opening = 1;  ///< 0 while the gateway is under Strain.
+  double widest_opening = 1;  ///< By its shards' Strain, like the next.
+  bool is_behind = false;
 };
 
 class Door {

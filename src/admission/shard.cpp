@@ -104,8 +104,7 @@ bool Shard::admit_connection(SourceId source, bool exempt, Instant now) {
                             (allowance_.short_of_connections && judged->gave_way);
   // No trait shows before the handshake, so a source's next request is taken to be like its last ones.
   const Weight weight = judged->gave_way ? std::max(judged->weight, kChurner) : judged->weight;
-  if (!fills_tables && strain_.admit_handshake(weight, now, judged->standing >= Standing::regular))
-    return true;
+  if (!fills_tables && strain_.admit_handshake(weight, judged->standing >= Standing::regular)) return true;
   weigher_.count_reset(source);
   return false;
 }
@@ -578,14 +577,15 @@ std::optional<Summary> Shard::allow(Allowance allowance, Instant now) {
   counts_.pool.advance(now);
   allowance_ = std::move(allowance);
   paced_from_ = std::min(kHeavy, allowance_.excess_from());
-  strain_.tick(kTickPeriod, connections_.size());
+  strain_.tick(connections_.size());
   Summary summary = std::exchange(summary_, {});
   summary.opening = strain_.opening();
   summary.sheds = strain_.sheds();
   summary.holds_regulars = strain_.holds_regulars();
+  summary.is_behind = strain_.is_behind();
   weigher_.summarize(summary);
   const bool is_idle = summary.asked.below(kWeights) == 0 && summary.detours == 0 && summary.usage.empty() &&
-                       summary.opened.empty() && summary.closed.empty() && summary.opening == 1;
+                       summary.opened.empty() && summary.closed.empty() && !summary.sheds;
   // The first idle one is sent, to replace the opening that the supervisor has.
   if (std::exchange(was_idle_, is_idle) && is_idle) return std::nullopt;
   return summary;

@@ -10,7 +10,8 @@ concept Is = std::same_as<std::remove_const_t<T>, Plain>;
 
 void visit(auto& each, Is<Summary> auto& summary) {
   each(summary.asked, summary.first_requests, summary.detours, summary.guests, summary.opening, summary.sheds,
-       summary.holds_regulars, summary.usage, summary.traits, summary.texts, summary.opened, summary.closed);
+       summary.holds_regulars, summary.is_behind, summary.usage, summary.traits, summary.texts,
+       summary.opened, summary.closed);
 }
 
 void visit(auto& each, Is<Summary::TraitText> auto& named) {

@@ -38,7 +38,8 @@ struct Summary {
   std::uint32_t guests = 0;
   double opening = 1;           ///< How far its CPU lets the door be open.
   bool sheds = false;           ///< It is short of CPU for the heaviest sources.
-  bool holds_regulars = false;  ///< As in Strain.
+  bool holds_regulars = false;  ///< As in Strain, like the next.
+  bool is_behind = false;
   std::vector<SourceUsage> usage;
   std::vector<TraitUsage> traits;
   std::vector<TraitText> texts;  ///< For Allowance::unnamed.

@@ -145,6 +145,7 @@ void Supervisor::handle_summary(ShardIndex shard, const Summary& summary, Instan
   since_tick_.first_requests += summary.first_requests;
   since_tick_.sheds |= summary.sheds;
   if (summary.holds_regulars) regulars_held_until_ = now + 5 * kTickPeriod;
+  if (summary.is_behind) behind_until_ = now + 5 * kTickPeriod;
   since_tick_.detours += summary.detours;
   since_tick_.guests += summary.guests;
   for (const auto& [source, usage] : summary.usage) {
@@ -270,7 +271,8 @@ Tick Supervisor::measure(Duration elapsed) {
   return {.elapsed = elapsed,
           .share = static_cast<double>(share_.total()),
           .first_requests = counts.first_requests / seconds,
-          .widest_opening = opening_};
+          .widest_opening = opening_,
+          .is_behind = last_tick_ < behind_until_};
 }
 
 bool Supervisor::is_healthy(size_t service) const {
@@ -377,7 +379,7 @@ Report Supervisor::own_report(Instant now) {
   const int lasting = std::min(unread, std::exchange(unread_before_, unread));
   report.set_unread(lasting > std::max((1 - kFullLoad) * share_.total(), std::sqrt(share_.total())) ? lasting
                                                                                                     : 0);
-  const bool keeps_up = std::ranges::none_of(openings_, [](const auto& each) { return each.second == 0; });
+  const bool keeps_up = now >= behind_until_;
   report.set_connections(sockets_.count());
   report.set_new_connections(std::max(0.0, sockets_.count() - settled_connections_.value));
   report.set_lingering(std::lround(closings_.value * kLingerS));

@@ -205,6 +205,7 @@ class Supervisor {
   Instant filling_until_;
   Instant short_until_;
   Instant regulars_held_until_;
+  Instant behind_until_;  ///< A shard has lately been short of CPU for its requests.
   int unread_before_ = 0;
   bool is_mesh_busy_ = false;
 };

@@ -19,6 +19,11 @@ class SlowGateway : public testing::Test {
       origins.time.run_for(Duration(1s) / clients);
       idle_at = std::max(idle_at, origins.time.now());
       if (outside[turn % clients] && !origins.random.chance(supervisor.door().room().bearable)) continue;
+      if (outside[turn % clients]) {
+        const bool is_let_in = shard.admit_connection({turn % clients}, false, origins.time.now());
+        idle_at += is_let_in ? handshake : 20us;
+        if (!is_let_in) continue;
+      }
       const Decision decision = shard.screen({.source = {turn % clients}}, lag(), origins.time.now());
       outside[turn % clients] = decision.move_client;
       ++(decision.is_refusal() ? refused : served);
@@ -35,6 +40,7 @@ class SlowGateway : public testing::Test {
   Supervisor& supervisor = origins.gateways[0]->supervisor;
   Shard& shard = origins.gateways[0]->shards[0].shard;
   int handshakes_for_each = 0;  ///< Of ten bots, for each request. One is two requests' work.
+  Duration handshake{};         ///< The work of letting a client in again.
   std::vector<bool> outside;
   Instant idle_at;
   Duration longest_lag{};
@@ -54,6 +60,15 @@ TEST_F(SlowGateway, KeepsAnsweringUnderThreeTimesItsCapacityAndRecovers) {
   run(800, 1s);
   EXPECT_EQ(served, 800);
   EXPECT_FALSE(supervisor.door().closed());
+}
+
+TEST_F(SlowGateway, AnswersNineTenthsOfItsCapacityUnderFiveTimesThatThoughHandshakesAreCostly) {
+  handshake = 3ms;
+  run(5000, 10s);
+  longest_lag = {};
+  run(5000, 20s);
+  EXPECT_GT(served, 0.9 * 20'000);
+  EXPECT_LT(longest_lag, 800ms);
 }
 
 TEST_F(SlowGateway, LetsRegularsInUnlessTheyAreTheCrowd) {
@@ -80,8 +95,7 @@ TEST_F(SlowGateway, LetsRegularsInUnlessTheyAreTheCrowd) {
 
 TEST_F(SlowGateway, RefusesInTimeFromTheStartOfAnOverload) {
   run(3000, 20s);
-  test::OpenBug bug("refusals take time too, and the door closes only once there is a backlog");
-  bug.expect_at_most("longest wait", to_seconds(longest_lag), 2, 3.5);
+  EXPECT_LE(longest_lag, 2s);
 }
 
 TEST_F(SlowGateway, OpensItsDoorSoonAfterAnOverloadIfFewAreKnocking) {
@@ -167,22 +181,82 @@ TEST_F(SlowGateway, RefusesNobodyForAPassingStall) {
   EXPECT_EQ(served, 2500);
 }
 
-/// One tick of 100 light requests. Returns how many of their connections are to be closed.
-int tick_with(Strain& strain, Duration lag) {
-  int closed = 0;
-  for (int i = 0; i < 100; ++i) closed += strain.relieve(lag, 0).close ? 1 : 0;
-  strain.tick(100ms);
-  return closed;
+/// Three origins of one gateway each.
+class UnevenMesh : public testing::Test {
+ protected:
+  [[nodiscard]] Shard& shard(size_t gateway) { return origins.gateways[gateway]->shards[0].shard; }
+  /// That gateway's requests wait so long, which is not long enough to refuse any.
+  void fall_behind(size_t gateway, Duration span) {
+    for (; span > 0s; span -= 50ms) {
+      const Request request{.source = {origins.random.below(1'000'000)}, .may_detour = false};
+      shard(gateway).withdraw(request, shard(gateway).screen(request, 250ms, origins.time.now()));
+      origins.time.run_for(50ms);
+    }
+  }
+
+  Origins origins{{.origins = 3, .cap = 1000}};
+};
+
+TEST_F(UnevenMesh, AGatewayThatIsShortOfCpuGetsNoGuestsThoughItsCapIsFree) {
+  origins.time.run_for(2s);
+  EXPECT_EQ(shard(0).hosts(), 2);
+  fall_behind(2, 2s);
+  EXPECT_EQ(shard(0).hosts(), 1);
+  origins.time.run_for(2s);
+  EXPECT_EQ(shard(0).hosts(), 2);
+}
+
+TEST_F(UnevenMesh, AGatewayThatIsOnlyBuriedInHandshakesStillTakesGuests) {
+  for (int i = 0; i < 40; ++i) {
+    shard(2).note_handshake_lag(i < 4 ? 1200ms : 150ms);
+    shard(2).admit_connection({1000U + i}, false, origins.time.now());
+    origins.time.run_for(50ms);
+  }
+  EXPECT_TRUE(origins.gateways[2]->supervisor.door().closed());
+  EXPECT_EQ(shard(0).hosts(), 2);
+}
+
+TEST(Moves, AreFewAtALargeGatewayAndNoneWhileItIsShortOfCpu) {
+  const auto load = [](double home, float demand) {
+    Load made;
+    made.home = home;
+    made.demand.by_weight[0] = demand;
+    made.waiting = 2000;
+    made.takes_clients = true;
+    return made;
+  };
+  const Surroundings loads{load(12'000, 15'000), load(120'000, 150'000), load(360'000, 300'000)};
+  Door door;
+  door.update(loads, {.elapsed = 100ms, .share = 12'000});
+  EXPECT_GT(door.moving_share(), 0);
+  EXPECT_LT(door.moving_share(), 0.03);
+  door.update(loads, {.elapsed = 100ms, .share = 12'000, .is_behind = true});
+  EXPECT_EQ(door.moving_share(), 0);
+}
+
+/// One tick of 100 requests. Returns how many are refused.
+int tick_with(Strain& strain, Duration lag, Weight weight = 0) {
+  int refused = 0;
+  for (int i = 0; i < 100; ++i) refused += strain.relieve(lag, weight).refuse ? 1 : 0;
+  strain.tick();
+  return refused;
+}
+
+/// Requests have waited so long for over a second.
+Strain strained_by(Duration lag) {
+  Strain strain;
+  for (int i = 0; i < 12; ++i) tick_with(strain, lag);
+  return strain;
 }
 
 TEST(Backlog, ThatKeepsGrowingShutsTheDoorAndClosesUntilItShrinks) {
   Strain strain;
   Duration lag{};
-  for (int i = 0; i < 4; ++i) EXPECT_EQ(tick_with(strain, lag += 100ms), 0);
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(tick_with(strain, lag += 100ms), 0);
   EXPECT_EQ(strain.opening(), 0);
-  for (int i = 0; i < 5; ++i) EXPECT_EQ(tick_with(strain, lag += 100ms), 100);
+  for (int i = 0; i < 4; ++i) EXPECT_EQ(tick_with(strain, lag += 100ms), 100);
   for (int i = 0; i < 4; ++i) tick_with(strain, lag -= 100ms);
-  EXPECT_EQ(tick_with(strain, lag), 0);
+  EXPECT_EQ(tick_with(strain, lag - 100ms), 0);
 }
 
 /// A shard that answers or refuses 1,000 requests a second, behind a shut door. Each client asks once a
@@ -194,7 +268,7 @@ struct Surge {
     double due = 0;
     for (Duration now{}; now < 20s; now += 1ms) {
       for (due += static_cast<double>(open) / 1000; due >= 1; --due) queue.push_back(now);
-      if (now % 100ms == 0ms) strain.tick(100ms, open);
+      if (now % 100ms == 0ms) strain.tick(open);
       if (queue.empty()) continue;
       last_lag = now - queue.front();
       longest_lag = std::max(longest_lag, last_lag);
@@ -219,16 +293,16 @@ TEST(Backlog, OfTwiceTheLoadClosesLittleMoreThanHalfOfTheClientsHoweverHeavyThey
 }
 
 TEST(Backlog, ThatIsGoneRefusesNoHeavySource) {
-  Strain strain;
-  for (int i = 0; i < 12; ++i) tick_with(strain, 300ms);
-  EXPECT_TRUE(strain.relieve(300ms, kHeavy).refuse);
+  Strain strain = strained_by(350ms);
+  EXPECT_FALSE(strain.relieve(350ms, 0).refuse);
+  EXPECT_TRUE(strain.relieve(350ms, kHeavy).refuse);
   EXPECT_FALSE(strain.relieve(0ms, kHeavy).refuse);
 }
 
 TEST(Backlog, ClosesForEveryStreamOfASharedConnection) {
-  Strain strain;
-  for (int i = 0; i < 12; ++i) tick_with(strain, 300ms);
-  strain.tick(100ms, 1);
+  Strain strain = strained_by(450ms);
+  strain.relieve(450ms, 0, false);
+  strain.tick(1);
   for (int i = 0; i < 100; ++i) EXPECT_TRUE(strain.relieve(1s, 0, false).close);
   EXPECT_FALSE(strain.relieve(1s, 0).close);
 }
@@ -237,20 +311,73 @@ TEST(Backlog, OfAPauseClosesNothing) {
   Strain strain;
   for (Duration lag = 800ms; lag >= 0ms; lag -= 100ms) EXPECT_EQ(tick_with(strain, lag), 0);
   EXPECT_EQ(strain.opening(), 1);
-  EXPECT_TRUE(strain.admit_handshake(0, {}));
+  EXPECT_TRUE(strain.admit_handshake(0));
 }
 
 TEST(Backlog, ThoseWhoComeBackDoNotCrowdOutThoseWhoStayed) {
-  Strain strain;
-  for (int i = 0; i < 12; ++i) tick_with(strain, 300ms);
-  EXPECT_FALSE(strain.admit_handshake(0, {}));
+  Strain strain = strained_by(300ms);
+  EXPECT_FALSE(strain.admit_handshake(0));
+  EXPECT_FALSE(strain.admit_handshake(0, true));
+  tick_with(strain, 0ms);
+  EXPECT_TRUE(strain.admit_handshake(0));
+  EXPECT_LT(strain.opening(), 1);
   for (int i = 0; i < 20; ++i) tick_with(strain, 0ms);
-  EXPECT_TRUE(strain.admit_handshake(0, {}));
-  const double opening = strain.opening();
-  tick_with(strain, 100ms);
-  EXPECT_LT(strain.opening(), opening);
-  for (int i = 0; i < 60; ++i) tick_with(strain, 0ms);
   EXPECT_EQ(strain.opening(), 1);
+  EXPECT_FALSE(strain.sheds());
+}
+
+TEST(Backlog, ThatIsSlightKeepsOutOnlyChurnersAndNotAllOfThem) {
+  Strain strain;
+  for (int i = 0; i < 20; ++i) tick_with(strain, 100ms);
+  EXPECT_TRUE(strain.admit_handshake(kChurner));
+  for (int i = 0; i < 10; ++i) strain.admit_handshake(kChurner);
+  EXPECT_FALSE(strain.admit_handshake(kChurner));
+  EXPECT_TRUE(strain.admit_handshake(kChurner - 1));
+  strain.relieve(0ms, 0);
+  EXPECT_TRUE(strain.admit_handshake(kChurner));
+}
+
+TEST(Backlog, OfAGreedySourceIsRefusedBeforeLightNewcomersAre) {
+  constexpr Weight kGreedy = 10;
+  Strain strain;
+  for (int i = 0; i < 5; ++i) EXPECT_EQ(tick_with(strain, 300ms, kGreedy), 0);
+  for (int i = 0; i < 20; ++i) {
+    EXPECT_EQ(tick_with(strain, 100ms, kGreedy), 100);
+    EXPECT_TRUE(strain.admit_handshake(0));
+    EXPECT_EQ(strain.opening(), 1);
+  }
+  EXPECT_TRUE(strain.relieve(100ms, kGreedy).close);
+  EXPECT_FALSE(strain.relieve(100ms, kHeavy).refuse);
+}
+
+TEST(Backlog, NeverLetsInASourceWhoseRequestItWouldRefuse) {
+  for (Duration lag = 210ms; lag < 1s; lag += 10ms) {
+    for (Weight weight = 0; weight < kWeights; ++weight) {
+      Strain strain = strained_by(lag);
+      const bool refuses = strain.relieve(lag, weight).refuse;
+      EXPECT_FALSE(refuses && (strain.admit_handshake(weight) || strain.admit_handshake(weight, true)));
+    }
+  }
+}
+
+TEST(Backlog, OfAPauseRefusesNoRequestEvenDuringAStormOfHandshakes) {
+  Strain strain;
+  strain.note_handshake_lag(1200ms);
+  tick_with(strain, 0ms);
+  ASSERT_TRUE(strain.sheds());
+  for (int tick = 0; tick < 3; ++tick) EXPECT_EQ(tick_with(strain, 5s), 0);
+}
+
+TEST(Backlog, OfAPauseOfAnyLengthShedsNothingIfItIsWorkedOffInFourTicks) {
+  Strain strain;
+  for (int pause = 0; pause < 10; ++pause) {
+    for (int tick = 0; tick < 4; ++tick) {
+      EXPECT_EQ(tick_with(strain, 5s, kHeavy), 0);
+      EXPECT_TRUE(strain.admit_handshake(kHeavy));
+      EXPECT_EQ(strain.opening(), 1);
+    }
+    for (int tick = 0; tick < 4; ++tick) tick_with(strain, 0ms);
+  }
 }
 
 }  // namespace

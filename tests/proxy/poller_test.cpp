@@ -85,6 +85,7 @@ TEST_F(BusyPoller, GathersHandshakesAndNotRequestsAndDoesNotCountThatAsLag) {
   finish();
   EXPECT_EQ(calls, 1);
   EXPECT_EQ(served(), 1);
+  EXPECT_EQ(poller.handshake_lag(), 100ms);
   now += 40ms;
   poller.release_handshakes();
   poller.poll({});
@@ -101,18 +102,18 @@ TEST_F(BusyPoller, ARequestDoesNotWaitForABacklogOfHandshakes) {
   EXPECT_EQ(served(), 201);
 }
 
-TEST_F(BusyPoller, HandshakesTakeNoTimeFromAShortBacklogOfRequests) {
-  add(50, Poller::Rank::handshake, 1ms);
-  add(200, Poller::Rank::request, 1ms);
+TEST_F(BusyPoller, HandshakesTakeNoMoreThanAQuarterOfTheTimeFromABacklogOfRequests) {
+  add(100, Poller::Rank::handshake, 1ms);
+  add(150, Poller::Rank::request, 1ms);
   finish();
-  EXPECT_EQ(clients.back().served.value() - start, 200ms);
+  EXPECT_LE(clients.back().served.value() - start, 200ms);
 }
 
 TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideABacklogOfRequests) {
   add(50, Poller::Rank::handshake, 1ms);
   add(800, Poller::Rank::request, 1500us);
   finish();
-  EXPECT_LT(clients[49].served.value() - start, 800ms + 220ms);
+  EXPECT_LT(clients[49].served.value() - start, 300ms);
 }
 
 TEST_F(BusyPoller, HandshakesGetAQuarterOfTheTimeBesideWorkBetweenPolls) {

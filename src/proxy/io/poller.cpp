@@ -9,8 +9,6 @@
 namespace seawall::proxy {
 
 constexpr size_t kQueuedPerTurn = 32;
-/// For so long a handshake gives way to every request.
-constexpr Duration kHandshakePatience = 800ms;
 /// While no request waits. With one handshake a turn, the spare time would go to more turns, of tiny batches.
 constexpr Duration kRunOfHandshakes = 4ms;
 constexpr int kHandshakesInThePace = 64;
@@ -61,6 +59,7 @@ void Poller::enqueue(Listener& listener, std::uint32_t events) {
   if (listener.is_queued()) return;
   if (!listener.ranks_as_handshake() || !on_handshake || !handshakes_.empty()) return join_queue(listener);
   if (gathered_.empty()) on_handshake();
+  listener.queued_turn_ = next_handshake_++;
   gathered_.push_back(listener);
 }
 
@@ -101,7 +100,6 @@ void Poller::serve_requests() {
 void Poller::serve_handshakes() {
   if (handshakes_.empty()) return;
   const Instant began = read_clock();
-  if (!requests_.empty() && running_time_ - handshakes_.front().queued_ < kHandshakePatience) return;
   handshakes_served_ = std::max(handshakes_served_, handshakes_.front().queued_);
   const Duration share = std::min(running_time_ - handshakes_served_, kLongestStep) / 3;
   const Instant end = began + (requests_.empty() ? std::max(share, kRunOfHandshakes) : share);
@@ -111,15 +109,15 @@ void Poller::serve_handshakes() {
     listener.on_ready(std::exchange(listener.queued_events_, 0));
     const Instant now = read_clock();
     const Duration taken = running_time_ - std::exchange(handshakes_served_, running_time_);
-    // The whole queue gives way to requests at once, so that wait is no part of the pace.
     handshake_pace_ += (std::min(taken, kLongestStep) - handshake_pace_) / kHandshakesInThePace;
     if (now > end) break;
   }
 }
 
 Duration Poller::handshake_lag() const {
-  if (handshakes_.empty()) return {};
-  return handshake_pace_ * static_cast<std::uint16_t>(next_handshake_ - handshakes_.front().queued_turn_);
+  const Queue& first = handshakes_.empty() ? gathered_ : handshakes_;
+  if (first.empty()) return {};
+  return handshake_pace_ * static_cast<std::uint16_t>(next_handshake_ - first.front().queued_turn_);
 }
 
 Instant Poller::poll(Duration patience) {
