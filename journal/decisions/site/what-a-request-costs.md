@@ -35,6 +35,7 @@ None of this has been measured at full size.
 - A thread reads 512 packets from the filter in a turn, so a sleep of 6 ms could have capped it at 85,000 a second. The queue now says when it has more, and no sleep follows.
   At its limit on four cores the site carried 890,000 packets a second, against 826,000 before, in one run each.
 - The index of the directory has 16 parts, not 64, so that each fills huge pages. A part that grows holds up forwarding four times as long, which I did not measure.
+  On a host whose memory is fragmented, the kernel may also compact it then.
 
 ## What did not help
 
