@@ -14,6 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, size_t size) {
       identity::Profile::load(files.directories("gateway-0").config), {},
       {.transmit = [](const Endpoint&, ByteView) { std::abort(); }, .request_poll = [] {}});
   Instant now{1000s};
+  gateway.main_lane().prefetch({data, size});
   gateway.main_lane().receive({}, {data, size}, now);
 
   FuzzedDataProvider input(data, size);
