@@ -5,3 +5,4 @@ So only separate machines can say what a request costs now at 300,000 a second, 
 The smallest cluster that has given a valid run has 94 machines of 8 cores: one for each site and gateway, three for applications and one for controllers.
 
 **The second question.** That run collapsed before the flood. Did a change since 0.5.0 cause it, and what holds the permits so long? Nine gateways at 90,000 a second have the same load each, on 31 machines.
+The same cluster then asks whether the fixes end the collapse.
