@@ -21,7 +21,6 @@
 | Applications | If servers of different kinds answer at one address at once, [the trial](decisions/proxy/trial-of-unread-bodies.md) may see only the sound one. A payment behind an unread body can then get the other's error |
 | Hiding and security | `nft flush ruleset` on a site removes the table that keeps the mesh's addresses off its uplinks. A running daemon puts it back in about 0.2 s |
 | Hiding and security | An archive that changes, and keeps its size and strong validator, can escape the search of a far range. A client can keep eight reads of up to 1 GiB going at each worker by asking for far ranges |
-| Keys | A voter that reads an update over half a retention late could date it after the key's next use, or a swept claim after the winner's outcome, and drop the wrong one. This is by reading, and the mesh may discard so late an update |
 | Rules | With `--column 1-2` and no heading, a netmask under 8 bits is read as a range's end |
 | Hiding and security | A protocol buffer without a type is shortened if its first string begins as a page does. A page's links are zeroed if its first read has only blanks |
 | Store | One panic of etcd is unexplained, and has not come again |

@@ -22,7 +22,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A fresh copy of an export from just before a loss freed a charged key](copied-export-frees-charged-key.md)
 - [The retry of a redirected payment was told that its response was not kept](copy-of-a-redirect-leads.md)
 - [A cut-off gateway refused a request whose key it could not free](cut-off-gateway-refuses-amid-a-claim.md)
-- [A cut-off region keeps announcing, and its clients cannot pay](cut-off-region-keeps-announcing.md)
+- [A cut-off region kept announcing, refused payments and reset the others' clients](cut-off-region-keeps-announcing.md)
 - [Keys that an export had cut short or encoded were freed](cut-or-encoded-keys-freed.md)
 - [One bad bit made the last copy of the ledger discard itself](damage-after-shrinking.md)
 - [One damaged answer stopped a lone gateway](damaged-answer-stops-lone-gateway.md)

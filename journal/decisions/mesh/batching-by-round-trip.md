@@ -103,11 +103,12 @@ but a turn grows only until it gathers 1 ms of work. Requests without a key wait
 
 | Work | At most once in, at 25 ms or less | At 100 ms or more |
 | --- | --- | --- |
-| A turn of a shard, a site's forwarding thread or a controller | 0.5 ms | 2 ms |
+| A turn of a shard or a controller | 0.5 ms | 2 ms |
+| A turn of [a site's forwarding thread](../site/what-a-request-costs.md) | 0.5 ms | 6 ms |
 | A turn of a supervisor or a site's main thread | 2 ms | 8 ms |
 | A voter's sync | 2 ms | 4 ms |
 | A shard's message to each voter | 0.5 ms, and up to 20 ms with 500 shards in the mesh | 2 to 20 ms |
 | The same to a voter that is nearer or further than the one that completes a claim's quorum | A third of the difference in their round trips, and 40 ms at most | The same |
 | A shard's run of TLS handshakes | 2.5 ms | 10 ms |
 | An update of the flow directory, which a new connection waits for | 0.1 ms for each site and gateway | Four times that, unless it would pass 10 ms |
-| The acknowledgement of a stream between nodes, on a path without loss. It rides in a segment if one goes that way | 10 ms, or 64 segments | The same |
+| The acknowledgement of a stream between nodes, on a path without loss. It rides in a segment if one goes that way | 10 ms and an eighth of that path's round trip, or 64 segments | The same, and 50 ms at most |
