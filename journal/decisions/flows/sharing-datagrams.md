@@ -29,6 +29,7 @@ Retransmissions, resets and the help for a known stall never wait. Frames for on
 | With | 138, 167, 141, 143 | 235, 260, 248, 225 | 90,900 | 13,800 |
 
 That is half a datagram less for each request. The gain at the shard is within the noise. This load has no probes, so their share was not measured.
+With 4 sites and 4,000 requests a second a shard, bundles are full anyway, and it saved no packets.
 
 ## A mistake
 

@@ -45,11 +45,30 @@ The chosen design, with one shard, 1,700 requests a second and 16 sites:
 | Without | 172, 183, 177, 221 | 94, 100, 101, 90 | 256, 267, 272, 241 | 126.1 to 126.9 | 12,900 |
 | With | 146, 171, 147, 143 | 69, 91, 80, 65 | 251, 274, 278, 235 | 127.3 to 128.2 | 7,700 |
 
+**The gain is small where batches were large already.** With two shards at 4,000 requests a second each and 4 sites, on a machine with a load of 130, it was within the noise:
+
+| | Shards | Two other voters | Median wait in the best turn, ms | `sendmmsg` calls |
+| --- | --- | --- | --- | --- |
+| Without | 122, 123, 122, 140, 135 | 29, 26, 23, 32, 31 | 128.9 | 33,200 |
+| With | 129, 115, 134, 130, 125 | 28, 26, 29, 27, 29 | 130.5 | 26,500 |
+
+A full-size shard has turns of 6 ms, and sends to the ledger every 10. A throwaway patch gave those periods to one shard, with 2,500 requests a second and 8 sites.
+The machine grew slower within each round, so the last figures divide the shard's time by that of the supervisor and its voter in the same turn.
+
+| | Shard | Median wait, ms | Times the supervisor |
+| --- | --- | --- | --- |
+| Without | 135, 136, 139, 162 | 137.7 to 138.1 | 5.3, 5.4, 5.4, 4.9 |
+| With | 132, 143, 155, 149 | 136.4 to 138.0 | 5.2, 4.9, 5.1, 5.1 |
+| With, and sleeping after turns of up to 6 ms, not 1.5 | 137, 155, 165, 164 | 138.2 to 139.6 | 5.2, 5.1, 5.1, 5.2 |
+| With, and turns of 2 ms | 147, 162, 170, 174 | 130.2 to 133.3 | 5.5, 5.4, 5.4, 5.4 |
+
+So at full size expect no added wait, and a gain of 4% at best, which these runs do not prove. Turns of 2 ms would now give back 6 ms of the wait for 7 to 12% of a shard's time. They were left at 6.
+
 ## The rules
 
 - The period is a tenth of the round trip to a majority of the gateways, and 10 ms at most. It is never shorter than the ledger's. Under 25 ms nothing gathers.
 - Requests that come less often than the period do not wait.
-- The ledger sends its batch when the last request has made its claim. Outcomes wait for that batch, so a voter gets one in each period and not three.
+- The ledger sends its batch when the last request has made its claim. Outcomes wait for that batch, so a voter gets one in each period.
 - The wait comes before the permit, so it takes nothing from the cap.
 - A client that sends again within its round trip and 50 ms does not wait. Otherwise an upload or a WebSocket would pay at each step.
   And the proxy knows a client that never pauses by a margin of 20 ms, so the wait would have hidden bots. The first request after a handshake does gather, since one request in 23 is such.
@@ -57,3 +76,8 @@ The chosen design, with one shard, 1,700 requests a second and 16 sites:
 ## The price
 
 A request without a key waits too: half of the period on average. A claim that does not come through the intake, such as a guest's, may wait for one and a half periods.
+
+## What is left
+
+With a full-size shard's periods, rate and connections, and 12 sites, a request took 198 µs under `perf`. The kernel had 28% of that. All of `flows` and `packet` had 4.2%, the mesh 2.5%, and the event loop 1%.
+The two tables of flows were 1.3%, so neither merging nor prefetching them was tried. The rest is HTTP, TLS, the ledger and admission, where no function has over 2.5%.
