@@ -186,10 +186,11 @@ class UnevenMesh : public testing::Test {
  protected:
   [[nodiscard]] Shard& shard(size_t gateway) { return origins.gateways[gateway]->shards[0].shard; }
   /// That gateway's requests wait so long, which is not long enough to refuse any.
-  void fall_behind(size_t gateway, Duration span) {
+  void fall_behind(size_t gateway, Duration lag, Duration span) {
     for (; span > 0s; span -= 50ms) {
       const Request request{.source = {origins.random.below(1'000'000)}, .may_detour = false};
-      shard(gateway).withdraw(request, shard(gateway).screen(request, 250ms, origins.time.now()));
+      shard(gateway).withdraw(request, shard(gateway).screen(request, lag, origins.time.now()));
+      shard(gateway).admit_connection(request.source, false, origins.time.now());
       origins.time.run_for(50ms);
     }
   }
@@ -200,8 +201,10 @@ class UnevenMesh : public testing::Test {
 TEST_F(UnevenMesh, AGatewayThatIsShortOfCpuGetsNoGuestsThoughItsCapIsFree) {
   origins.time.run_for(2s);
   EXPECT_EQ(shard(0).hosts(), 2);
-  fall_behind(2, 2s);
-  EXPECT_EQ(shard(0).hosts(), 1);
+  for (const Duration lag : {250ms, 150ms}) {
+    fall_behind(2, lag, 2s);
+    EXPECT_EQ(shard(0).hosts(), 1);
+  }
   origins.time.run_for(2s);
   EXPECT_EQ(shard(0).hosts(), 2);
 }
