@@ -38,6 +38,8 @@ The journal records why Seawall is built as it is: each problem, the options wit
 - [Where the first release stood](measurements/starting-figures.md)
 - [What the fixes since 0.4.0 cost](measurements/cost-since-0.4.0.md)
 - [What the fixes since 0.5.0 cost](measurements/cost-since-0.5.0.md)
+- [Where the time goes](measurements/where-the-time-goes.md)
+- [Why requests are late](measurements/late-requests.md)
 - [Ten million random ids through the hiding](measurements/random-ids.md)
 
 ## Bugs

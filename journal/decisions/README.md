@@ -29,6 +29,8 @@ Each decision is current unless it is marked as superseded.
 - [An equal request under another certificate](ledger/renamed-certificates.md)
 - [When a claim ends](ledger/silence-ends-no-claim.md)
 - [Waiting after a reboot](ledger/waiting-after-a-reboot.md)
+- [What a key costs the ledger](ledger/cost-of-a-key.md)
+- [Rosters in a large mesh](ledger/rosters-in-a-large-mesh.md)
 
 ## The cap and fair admission
 
@@ -52,6 +54,7 @@ Each decision is current unless it is marked as superseded.
 - [What a client can make a gateway hold](admission/what-a-client-can-hold.md)
 - [Who is refused under excess demand](admission/who-is-refused-under-excess.md)
 - [One table of limits, with one ranking](admission/one-table-of-limits.md)
+- [Tell a quiet source's requests in sums](admission/news-in-sums.md)
 
 ## The gateway's proxy
 
@@ -74,6 +77,8 @@ Each decision is current unless it is marked as superseded.
 - [What a restart waits for](proxy/what-a-restart-waits-for.md)
 - [No word of a server frees a request that was sent](proxy/no-word-frees-a-sent-request.md)
 - [When servers read a request in different ways](proxy/one-reading.md)
+- [Beginning requests together](proxy/beginning-requests-together.md)
+- [The first byte stays, and a fourth pass over a request](proxy/the-first-byte-stays.md)
 
 ## Hiding addresses
 
@@ -104,6 +109,8 @@ Each decision is current unless it is marked as superseded.
 - [TCP in user space, until something goes wrong](flows/tcp-in-user-space.md)
 - [When a site dies](flows/when-a-site-dies.md)
 - [Throttling junk on a connection's ports](flows/throttles.md)
+- [Tell a new flow at once to one keeper, and to the rest in batches](flows/a-keeper-for-new-flows.md)
+- [Sharing datagrams](flows/sharing-datagrams.md)
 
 ## The packet filter
 
@@ -123,6 +130,7 @@ Each decision is current unless it is marked as superseded.
 - [A site forwards on a thread for each receive queue](site/site-threads.md)
 - [Replies go to whoever brought the request](site/the-way-back.md)
 - [What a site cannot know](site/what-a-site-cannot-know.md)
+- [What a request costs a site of a large mesh](site/what-a-request-costs.md)
 
 ## Steering
 
@@ -161,6 +169,7 @@ Each decision is current unless it is marked as superseded.
 - [Everything between nodes is sealed UDP on one port](mesh/one-udp-transport.md)
 - [Fewer shards and longer turns in a large mesh](mesh/turns-in-a-large-mesh.md)
 - [Revocations at a node whose files lack them](mesh/revocations-only-grow.md)
+- [Overlapping the cache misses of a lane with many peers](mesh/cold-channels.md)
 
 ## Commands, status and alerts
 

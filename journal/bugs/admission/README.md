@@ -33,7 +33,9 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [A frozen server keeps every place of `max_in_flight` from its replacement](frozen-server-keeps-every-place.md)
 - [A full disk drew four warnings a second](full-disk-and-unconfirmed.md)
 - [A gateway past its peak answered nobody](gateway-collapses-past-its-peak.md)
+- [GETs at several gateways took more than their share of `max_in_flight`](gets-exceed-their-share.md)
 - [The cap broke when a frozen server with half-sent requests left DNS](half-sent-requests-leave-with-their-server.md)
+- [Handlers that outlived their gateway did not count towards `max_in_flight`](handlers-outlive-their-gateway.md)
 - [Idle bots shut clean clients out](idle-bots-and-a-rise.md)
 - [An idle mesh banned honest merchants](idle-mesh-bans-honest-merchants.md)
 - [Idle services kept a busy one's descriptors](idle-services-hold-descriptors.md)
@@ -56,8 +58,10 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [One address took every socket](one-source-takes-all-sockets.md)
 - [One address took every WebSocket](one-source-takes-all-websockets.md)
 - [One address's slow uploads had others refused](one-source-uploads-hold-the-cap.md)
+- [At the edge of their caps, origins swap requests](origins-swap-requests.md)
 - [An orphan whose port was shared held its permits](orphans-with-a-shared-port-hold-permits.md)
 - [A node took its own pause for its peers' silence](own-pause-taken-for-silence.md)
+- [A long partition freed the permits of a frozen process's requests](partition-beside-a-frozen-process.md)
 - [A partner was evicted first](partner-evicted-first.md)
 - [A partner was refused at `max_rps` while strangers were served at other gateways](partner-gets-only-an-even-part.md)
 - [Partners had no priority at a service's or a route's limit](partners-at-a-services-limit.md)

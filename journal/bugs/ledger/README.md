@@ -35,6 +35,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [A retry ran again after DNS moved its host away from a default service](dns-move-misses-its-keys.md)
 - [A gateway without answers refused keys at each change of voters](doubt-at-each-change-of-voters.md)
 - [A draining gateway would not vote, even to make a majority](draining-gateway-gives-up-vote.md)
+- [Edits of `hosts`, or a reload of many, silenced a gateway](edits-of-hosts-silence-a-gateway.md)
 - [A snapshot passed for the true disk after a start on an empty one](empty-disk-erases-the-evidence.md)
 - [An expired outcome hid a later payment under the same key](expired-outcome-hides-a-later-payment.md)
 - [With the operator's clock ahead, an old export freed a charged payment](export-dated-by-another-clock.md)
@@ -66,11 +67,13 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [The repeat of a request whose answer was over 1 MiB gets 409](large-answer-is-not-replayed.md)
 - [A repeat's large 409 or 5xx marked its key done](large-error-marks-repeat-done.md)
 - [Shrinking to one voter dropped the only good copies of answers](last-voter-lacks-answers.md)
+- [After a voter's short pause, a key's second use got the first one's receipt](late-dated-outcome-outlives-its-key.md)
 - [A cut-off gateway's error displaced an operator's answer](late-error-displaces-a-resolution.md)
 - [A cut-off gateway's error displaced the answer that an operator had supplied](late-error-displaces-supplied-answer.md)
 - [A first attempt's late error hid the retry that was charged](late-error-hides-a-charged-retry.md)
 - [Without a majority, a keyed request was refused only after 3 s](late-refusal-without-a-majority.md)
 - [A `resolve` that was read late freed a later attempt](late-resolve-frees-a-later-attempt.md)
+- [An update that is read very late can replace its key's next use](late-update-replaces-the-next-use.md)
 - [A ledger command failed while payments ran](ledger-command-trusts-an-old-report.md)
 - [`ledger.key` stayed in a profile whose name got another role](ledger-key-stays-in-profile.md)
 - [A rate limiter's 429 to a repeat hid a lost outcome](limited-repeat-hides-a-lost-outcome.md)

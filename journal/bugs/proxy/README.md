@@ -11,6 +11,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [An HTTP/2 application's PINGs and confirmations went unheard](applications-pings-and-early-hints.md)
 - [A batch of HTTP/2 requests is taken for a flood of empty frames](batch-is-taken-for-a-flood-of-frames.md)
 - [A large cancelled upload gets later payments on its connection refused](blocked-upload-misses-its-cancellation.md)
+- [Large br responses that were fetched together were cut](br-windows-grow-together.md)
 - [A large keyed gRPC call ran twice if its client broke off behind a message](broken-off-call-ran-twice.md)
 - [A keyed gRPC call stays running after its server has lost power](call-outlives-its-servers-power.md)
 - [A gRPC call that was cancelled before the server's metadata ran on](calls-were-not-cancelled-before-metadata.md)
@@ -55,6 +56,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [One source could hold memory in unfinished heads, and behind gaps](heads-and-gaps-hold-memory.md)
 - [The health check's search for a `Host` shut working origins](health-check-loses-its-host.md)
 - [An application that forces HTTPS always passed its health check](health-check-redirected-to-https.md)
+- [Health checks silenced a gateway](health-checks-silence-a-gateway.md)
 - [A slow compressed answer got 504, but only on a detour](held-answer-times-out-on-a-detour.md)
 - [A restart reset a busy HTTP/2 connection](hold-blocked-the-streams-it-waited-for.md)
 - [A `Host` in square brackets got past `client_ca`](host-in-brackets.md)
@@ -65,6 +67,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A killed worker's clients read end-of-file](killed-worker-ends-in-order.md)
 - [WebSockets and links whose clients were behind, or out of hearing, were reset](lagging-links-taken-for-idle.md)
 - [Refusals took 9 s when servers lost power](late-refusal-when-servers-are-off.md)
+- [One slow upload kept a stopping gateway from serving anybody else](late-upload-shuts-a-stopping-gateway.md)
 - [Idle connections piled up at an HTTP/2 application until it took no more](lingering-connections-piled-up.md)
 - [A head that was too long for Jetty got 503](long-head-at-jetty-invites-retries.md)
 - [One address makes others late with long replays](long-replays-are-free.md)
@@ -80,7 +83,10 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A client that read nothing was sometimes kept 13 s too long](own-buffer-taken-for-progress.md)
 - [An operator's own proxy sent a payment twice](own-proxy-repeats-a-payment.md)
 - [A closed socket still delivered its payment](paid-twice-from-closed-socket.md)
+- [A gateway that woke from a long pause dropped receipts that lay in its sockets](pause-drops-receipts-in-sockets.md)
 - [After one refusal, an HTTP/2 connection's requests waited for its download](payment-behind-a-refusal-waited-for-a-download.md)
+- [The gateway's PINGs made grpc-java hang up on a payment](pings-make-grpc-java-hang-up.md)
+- [One quiet gRPC subscription made a restart refuse every payment for 74 s](quiet-subscription-stalls-a-restart.md)
 - [A gateway was ready before its first health check](ready-before-the-first-health-check.md)
 - [A gateway whose payments application was dead counted as ready](ready-with-payments-dead.md)
 - [.NET, HAProxy and Go 1.19 could not pay over HTTP/2](real-clients-got-compression-errors.md)
@@ -100,11 +106,14 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A restart cut overlapping exports, although another gateway had room](restart-cut-overlapping-exports.md)
 - [A restart or a drain cut keyed requests whose responses looked endless](restart-cuts-keyed-streams.md)
 - [Two habits of servers that cost answers](servers-habits.md)
+- [Two servers' endings cannot be told from a crash](servers-that-give-no-reason.md)
 - [Some HTTP/2 servers strand payments when they stop](servers-that-stop-without-a-word.md)
+- [Tomcat took an upload in short chunks for a flood](short-chunks-look-like-a-flood.md)
 - [A sick server got payments, and its errors were stored](sick-server-gets-payments.md)
 - [A host that woke after the retention ran acknowledged payments again](sleeping-host-runs-old-detours.md)
 - [One slow client kept a stopping gateway shut for 11 minutes](slow-client-holds-last-stage.md)
 - [Payments on a long detour were refused as over an idle cap](slow-detour-taken-for-a-shortage.md)
+- [A connection that was opened during a stall slowed every payment on it](slow-handshake-slowed-every-payment.md)
 - [A unary gRPC call was overtaken by the next one](slow-unary-call-is-overtaken.md)
 - [A slow upload was taken for a silent controller](slow-upload-taken-for-silence.md)
 - [One address could fill a worker with small bodies](small-bodies-fill-memory.md)
@@ -116,9 +125,11 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [A status over 599 from an HTTP/2 application crashed the shard](status-over-599-crashed-a-shard.md)
 - [An upload that the application reads steadily gets 504](steadily-read-upload-times-out.md)
 - [Stopping a gateway dropped a body that its application had accepted](stop-drops-accepted-bodies.md)
+- [A stopping gateway dropped WebSocket messages that it had acknowledged](stop-drops-websocket-messages.md)
 - [A stranger inherited another client's NTLM login](stranger-inherits-a-login.md)
 - [One client got another's answer after a HEAD or a 204](stray-body-answers-next-client.md)
 - [A stream overtook an upload](stream-overtakes-upload.md)
+- [A success was stored though its server then failed without the body](success-before-a-failing-reset.md)
 - [A client read a success, and the application lacked the body](success-left-before-its-body.md)
 - [A session ticket held up a newcomer's refusal for 12 s](ticket-holds-up-the-first-answer.md)
 - [One address shuts out new clients with DATA frames of one byte](tiny-data-frames-are-free.md)
@@ -126,6 +137,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [Trailers behind a stated length were dropped over HTTP/2](trailers-behind-a-length.md)
 - [A reload took out a server that has a process for each connection](trial-pins-a-servers-processes.md)
 - [Behind a proxy, an unread body spoiled another route's payment](unread-body-behind-a-proxy-spoils-other-routes.md)
+- [At Tomcat, one client's unread body stranded another's payment](unread-body-closes-tomcats-window.md)
 - [An answer that left a 200 KB body unread was not stored](unread-body-loses-its-answer.md)
 - [An unread body ran as further requests, past the rules, the ledger and the cap](unread-body-runs-as-requests.md)
 - [A body that a handler left unread spoiled another client's payment](unread-body-spoils-the-next-request.md)

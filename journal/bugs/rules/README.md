@@ -21,6 +21,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [The capacity rose although a site had not restarted](capacity-rises-without-a-site.md)
 - [Lowering a spent limit passed more requests](changed-limit-forgets-its-count.md)
 - [Rule commands did other than they said](commands-did-other-than-they-said.md)
+- [A `count` rule counts nothing beside another list's rule with the same conditions](count-beside-a-stronger-rule.md)
 - [A cut-off gateway forgot relayed rules, and spared former partners](cut-off-gateway-forgot-relayed-rules.md)
 - [A site that was shut out did not say that it lacked a lease](cut-off-site-hides-its-lease.md)
 - [A decoy header or another spelling hid a blocked credential](decoy-hides-a-credential.md)
@@ -64,6 +65,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A site vouches for the old store that filled it](refilled-site-vouches-after-a-restart.md)
 - [Refused calls kept their places](refused-calls-leak-places.md)
 - [A refused restore had already deleted lists](refused-restore-changes-rules.md)
+- [A large list that came during a site's restart took its routes for half a minute](release-passes-a-standby.md)
 - [Renaming a service lifted its request rules](rename-lifts-request-rules.md)
 - [A repeated restore counts an outage](repeated-restore-counts-an-outage.md)
 - [One request could count several times against a limit](request-counts-twice.md)

@@ -8,10 +8,12 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [A drain beside a stopping site took the last route](drain-beside-stopping-site.md)
 - [A change of neighbours lifted a drain](drain-lifted-by-neighbour-change.md)
 - [A drain was forgotten with the controllers' disks](drain-lost-with-the-store.md)
+- [`drain` succeeded, and did nothing, at a site that had missed a new controller](drain-of-a-deaf-site.md)
 - [Any drain passed while no transit was sure](drain-passes-while-no-transit-is-sure.md)
 - [A drain straight after another site's SIGTERM took the last route](drain-straight-after-sigterm.md)
 - [A site that was drained while cut off announced when it returned](drained-site-announces-on-return.md)
 - [An old store overwrote the saved plan before any site had reported](export-before-any-site-reports.md)
+- [A site with a flaky backhaul flaps without limit](flaky-backhaul-flaps.md)
 - [A drain's forecast lost the load of a link that had just been withdrawn](forecast-loses-a-lingering-load.md)
 - [A graceful withdrawal got the route damped](graceful-shutdown-passes-damping.md)
 - [An old store overwrites the saved plan while half of the sites are down](half-of-the-sites-spare-no-plan.md)
@@ -51,7 +53,9 @@ A new leader or an old disk forgot drains, pins and penalties, or the planner tr
 - [With sFlow every 20 s, a flood was seen 20 s late](sflow-blinds-planner.md)
 - [sFlow from an IPv6 neighbour, or from an agent without an address, was not heard](sflow-unheard.md)
 - [A flood of small frames was never seen as an overload](small-frames-never-overload.md)
+- [A gateway that had missed a new site hung the connections that moved there](stale-gateway-and-new-site.md)
 - [A leader with an older config erased a drain](stale-leader-lifts-drain.md)
+- [A site with an old profile announced if it started during an election](stale-site-starts-in-an-election.md)
 - [`undrain` did nothing for a drained machine that had become a site](undrain-misses-a-machine-that-became-a-site.md)
 - [An undrain did not bring back a link that the leader did not know](undrain-misses-unknown-link.md)
 - [On busy cores the worst 5 s use under 95% of the cap](worst-five-seconds-under-95.md)
