@@ -11,6 +11,8 @@ namespace {
 
 /// It leaves out entropy coding, which on short answers takes half the time and saves a tenth.
 constexpr int kLevel = -1;
+/// A busy shard finds the tables cold. Larger ones cost it a third more time, and save little.
+constexpr int kHashLog = 10;
 /// Shorter than an answer's usual head.
 constexpr size_t kMinBytes = 64;
 
@@ -27,17 +29,24 @@ constexpr std::string_view kDictionary =
     "no-store\r\n"
     "HTTP/1.1 200 OK\r\nDate:  GMT\r\nContent-Type: application/json; charset=utf-8\r\nContent-Length: ";
 
+using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
+
+Compressor make_compressor() {
+  Compressor context(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_compressionLevel, kLevel);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_hashLog, kHashLog);
+  ZSTD_CCtx_loadDictionary(context.get(), kDictionary.data(), kDictionary.size());
+  return context;
+}
+
 }  // namespace
 
 std::optional<std::string> compress_answer(std::string_view answer) {
-  static const std::unique_ptr<ZSTD_CDict, decltype(&ZSTD_freeCDict)> dictionary(
-      ZSTD_createCDict(kDictionary.data(), kDictionary.size(), kLevel), ZSTD_freeCDict);
-  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
-                                                                                  ZSTD_freeCCtx);
+  thread_local const Compressor context = make_compressor();
   if (answer.size() < kMinBytes || answer.size() > kMaxAnswerBytes) return std::nullopt;
   std::string compressed(answer.size() - 1, '\0');
-  const size_t size = ZSTD_compress_usingCDict(context.get(), compressed.data(), compressed.size(),
-                                               answer.data(), answer.size(), dictionary.get());
+  const size_t size =
+      ZSTD_compress2(context.get(), compressed.data(), compressed.size(), answer.data(), answer.size());
   if (ZSTD_isError(size) != 0) return std::nullopt;
   compressed.resize(size);
   return compressed;

@@ -32,5 +32,20 @@ TEST(Compression, OneAnswerLeavesNoTraceInTheNext) {
   EXPECT_EQ(compress_answer(answer), first);
 }
 
+TEST(Compression, AnswersOfAnySizeComeBackAfterOnesThatDidNotShrink) {
+  Random random(1);
+  for (size_t size = 200; size < kMaxAnswerBytes; size += size / 3) {
+    std::string noise(size, '\0');
+    std::ranges::generate(noise, [&] { return static_cast<char>(random()); });
+    EXPECT_EQ(compress_answer(noise), std::nullopt) << size;
+    std::string answer;
+    while (answer.size() < size)
+      answer += R"({"status":"pending","amount":)" + std::to_string(random.below(100'000)) + "},";
+    const std::string compressed = compress_answer(answer).value();
+    EXPECT_LT(compressed.size(), answer.size() * 2 / 3) << size;
+    EXPECT_EQ(expand_answer(compressed), answer) << size;
+  }
+}
+
 }  // namespace
 }  // namespace seawall::ledger

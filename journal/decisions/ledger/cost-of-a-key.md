@@ -56,17 +56,32 @@ With an application of 100 ms, before and after took 10.4 to 10.8 and 11.2 to 11
 | Flush at the end of a shard's turn, not the start | The median fell by 0.7 ms, and far voters took 3 µs more |
 | One thread for the voter and its network | Not built. A slow disk would stop its acknowledgements, and every owner would send again |
 
-Compression was tried on JSON like a receipt's, of the mission's sizes, with cold caches. An answer has 1,766 bytes on average.
+## Compression
+
+It was tried on JSON like a receipt's, of the mission's sizes. An answer has 1,766 bytes on average.
 
 | zstd | µs | Bytes |
 | --- | --- | --- |
-| **Level -1 with the dictionary, as it was** | 6.9 | 661 |
+| Level -1 with the dictionary, as it was | 6.9 | 661 |
 | Level -3 | 5.4 | 703 |
 | Level -7 | 4.5 | 782 |
 | Without the dictionary | 6.1 | 782 |
 | Smaller hash tables, or a copied dictionary | 7.1 to 8.8 | 659 to 673 |
 
 A byte goes to three voters, over the network and to a disk, for an estimated 12 ns. So a faster level gains 1 µs at best and needs 4 to 11% more disk. Even an answer of 300 bytes about pays for its 2.5 µs.
+
+We nearly left it there. But real gateways took 12 µs, and a third of that was on two instructions, the loads from zstd's two hash tables. The probe had left those in the last-level cache, and a busy shard does not.
+These are three runs each, with both contexts timed in turn, and 48 MB touched between answers for the cold rows.
+
+| µs an answer | The level's own tables | **Tables of 1,024 entries** | Of 256 |
+| --- | --- | --- | --- |
+| Up to 8 KB, cold | 13.9 to 14.7 | 10.7 to 10.8 | 10.4 to 10.9 |
+| Longer, cold | 52 to 58 | 38 to 39 | 37 to 39 |
+| Up to 8 KB, warm | 5.8 to 5.9 | 6.1 to 6.2 | 6.4 to 6.6 |
+| Longer, warm | 59 to 61 | 43 to 44 | 40 to 43 |
+| Their size | | The same within 1% | 4 to 6% more |
+
+On two real JSON files the output grew by up to 1% at 8 KB, and by 2 to 5% at 30 and 150 KB. The dictionary and the frames are as before, so every release reads them.
 
 ## What stands in the way
 
