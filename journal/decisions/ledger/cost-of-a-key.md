@@ -52,7 +52,8 @@ With an application of 100 ms, before and after took 10.4 to 10.8 and 11.2 to 11
 | --- | --- |
 | Gather a gateway's batches in one thread | With 30 owners in place of 180, a voter took 7.1 and 8.3 µs a key against 9.4 and 8.9. So it could save about 4 µs a request at voters, before the cost and the wait of another hop. A voter's work follows its bytes more than its batches |
 | Write zeros ahead in the journal, so that a sync changes no metadata | In a probe a commit of 16 KB took 121 to 136 µs, against 133 to 172, and one of 120 KB the same as before. It would double what is written. `fallocate` gave nothing |
-| Commits every 8 ms, not 4 | At 4,000 requests a second the two far gateways took 31 to 35 µs, against 37 to 41, but the median wait grew by 3 ms. Shards that begin requests in lumps gain the same |
+| Commits every 8 ms, not 4 | At 4,000 requests a second the two far gateways took 31 to 35 µs, against 37 to 41, but the median wait grew by 3 ms. |
+| No early flush while a shard gathers its next batch of requests | The deciding voter woke 966 times a second, against 923. Those batches close at 20 requests, before an early flush is due |
 | Flush at the end of a shard's turn, not the start | The median fell by 0.7 ms, and far voters took 3 µs more |
 | One thread for the voter and its network | Not built. A slow disk would stop its acknowledgements, and every owner would send again |
 
@@ -84,6 +85,8 @@ These are three runs each, with both contexts timed in turn, and 48 MB touched b
 On two real JSON files the output grew by up to 1% at 8 KB, and by 2 to 5% at 30 and 150 KB. The dictionary and the frames are as before, so every release reads them.
 
 ## What stands in the way
+
+None of these changes was shown to move the steady benchmark, which has one gateway at each origin. There the deciding voter still commits about 200 times a second, and its two threads take 80 to 100 ms of each second against 35 at the other voters.
 
 Among 180 owners a voter takes 9 to 12 µs a key, and a request has three. Over half of that is the kernel: about six wakings and three writes to the device for each commit, and a datagram for each 1,400 bytes.
 The rest is spread thinly: no function of ours has more than 5% of the voter's time. Fewer commits cost wait, at about 2 µs a request for each millisecond. Fewer bytes would mean fewer copies of an answer, which [was rejected](every-voter-has-every-answer.md).
