@@ -58,7 +58,7 @@ Only sources that are about 100 requests a second beyond their history are now r
 
 ## What stands in the way
 
-- **The first three seconds.** All the late failures of the chosen design fall there. Every open connection has a request queued before strain begins, and a refusal costs about half an answer. A cheaper refusal would help.
+- **The first four seconds.** In the runs that I read by the second, all late failures of a surge fell there. Every open connection has a request queued before strain begins, and a refusal costs about half an answer. A cheaper refusal would help.
 - **Recovery in 3 s.** After five times the load, half of the connections are gone. At 0.8 the spare CPU signs 230 to 340 handshakes a second, and some 1,500 are needed.
 - **The wait for a permit is not in the signal.** At the cap's edge, pools grow and handshakes fill the CPU while the shard's own queue is short. That row stays at 0.8.
 - **Large merchants lose most.** Pools that retry count as churners. At three times the load, one run served under 10% of their requests on time, and shards reset 12,000 handshakes a second, since churners do not narrow the door.
