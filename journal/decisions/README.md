@@ -55,6 +55,7 @@ Each decision is current unless it is marked as superseded.
 - [Who is refused under excess demand](admission/who-is-refused-under-excess.md)
 - [One table of limits, with one ranking](admission/one-table-of-limits.md)
 - [Tell a quiet source's requests in sums](admission/news-in-sums.md)
+- [Patience under overload](admission/patience-under-overload.md)
 
 ## The gateway's proxy
 

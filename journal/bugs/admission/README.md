@@ -84,6 +84,7 @@ Two causes recur. A request stopped counting against the cap while an applicatio
 - [Services that share servers and are renamed together are confused](services-renamed-together-are-confused.md)
 - [A shared address was refused by a gateway with sockets to spare (lessened, still open)](shared-address-refused-near-the-limit.md)
 - [A removed server keeps every place while another service lists it](shared-server-keeps-every-place.md)
+- [Clients that were shed came back as handshakes](shed-clients-come-back-as-handshakes.md)
 - [An edit or a short pause let an origin exceed `max_connections`](siblings-links-are-forgotten.md)
 - [A server whose handlers hang keeps every place of `max_in_flight`](sick-server-keeps-every-place.md)
 - [A slow route can be refused below 1/(1+T) of the cap (open beside another service)](slow-route-refused-early.md)
