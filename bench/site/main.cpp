@@ -92,11 +92,11 @@ void run(size_t queue_count, size_t shards, double rate) {
 
   Clients clients(queues, rate > 0 ? 1 : (queue_count + 1) / 2, kWindow, rate);
   run_for(node.loop(), 2s);
-  constexpr Duration kTick = 10ms;
+  const Duration tick = rate > 0 ? 10ms : 5ms;
   Duration longest_wait{};
   Instant last_tick = Clock::now();
-  const Ticker control(node.loop(), kTick, [&](Instant now) {
-    longest_wait = std::max(longest_wait, now - std::exchange(last_tick, now) - kTick);
+  const Ticker control(node.loop(), tick, [&](Instant now) {
+    longest_wait = std::max(longest_wait, now - std::exchange(last_tick, now) - tick);
   });
   auto before = cpu_seconds();
   const std::uint64_t first = clients.answered;

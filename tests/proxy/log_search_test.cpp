@@ -53,6 +53,18 @@ TEST_F(LogSearch, AKeyCannotPoseAsAnother) {
   EXPECT_THAT(find("\xff\n").lines, ElementsAre(HasSubstr(R"("/3")")));
 }
 
+TEST_F(LogSearch, FindsTheLineBehindAnotherWritersHalfLine) {
+  write(log, {"a"});
+  const std::string whole = read_file(log);
+  for (size_t length = 1; length < whole.size(); ++length) {
+    write_file(log, whole.substr(0, length));
+    write(log, {"b"});
+    const LogMatches found = find("b");
+    ASSERT_EQ(found.lines.size(), 1U) << length;
+    ASSERT_EQ(found.lines[0].size() + 1, whole.size()) << length;
+  }
+}
+
 TEST_F(LogSearch, GoesOnIntoTheRotatedFile) {
   write(log.string() + ".1", {"b", "a"});
   write(log, {"a"});

@@ -13,7 +13,7 @@ timed out, a sick server's places are free while another is healthy.
 place for `application_timeout_s` would stop a busy service for 75 s after each crash.
 
 **A mistake on the way.** The lines that orphan a connection after a 100 first stood behind `parse()`, which can give the connection back. They passed
-the tests of this bug, and crashed when the 100 and the answer came in one read. Another developer caught that before they were merged.
+the tests of this bug, and crashed when the 100 and the answer came in one read. Another model developer caught that before they were merged.
 
 **Cost.** Stuck handlers now keep their places through a restart of the gateway. A dead shard's places stay taken for half a second.
 

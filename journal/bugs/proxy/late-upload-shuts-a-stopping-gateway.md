@@ -1,6 +1,6 @@
 # One slow upload kept a stopping gateway from serving anybody else
 
-**Found by** the developer who made a stop wait for uploads with a key.
+**Found by** the model developer who made a stop wait for uploads with a key.
 
 **Cause.** Connections that began during a drain counted only in its last stage, which takes no new clients and waits up to 10 minutes for such an upload.
 

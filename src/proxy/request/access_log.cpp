@@ -29,13 +29,13 @@ UniqueFd open_log(const Path& path) {
 
 /// Any client can make the log grow, and the ledger may share its disk. So it leaves as much free as it has
 /// taken, beyond the room in which the ledger begins to delete responses.
-bool has_room(const UniqueFd& file) {
+bool has_room(const UniqueFd& file, size_t bytes) {
   struct stat status{};
   struct statvfs disk{};
   if (fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode) || fstatvfs(file.get(), &disk) != 0)
     return true;
   const std::uint64_t reserve = 2 * ledger::storage::LogStore::reserve_bytes(disk.f_blocks * disk.f_frsize);
-  return disk.f_bavail * disk.f_frsize > reserve + status.st_size;
+  return disk.f_bavail * disk.f_frsize > reserve + status.st_size + bytes;
 }
 
 std::string to_ascii(const nlohmann::ordered_json& value) {
@@ -144,7 +144,7 @@ void AccessLog::flush() {
   is_losing_ &= writer_->waiting_bytes > 0;
   writer_->waiting_bytes += lines.size();
   boost::asio::post(writer_->thread, [&writer = *writer_, lines = std::move(lines)] {
-    const size_t written = has_room(writer.file) ? writer.append(lines) : 0;
+    const size_t written = has_room(writer.file, lines.size()) ? writer.append(lines) : 0;
     writer.lost_lines += std::ranges::count(std::string_view(lines).substr(written), '\n');
     const bool was_full = std::exchange(writer.is_full, written < lines.size());
     if (writer.is_full && !was_full)

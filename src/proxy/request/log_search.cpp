@@ -12,13 +12,18 @@ namespace {
 
 /// Much longer than any line.
 constexpr size_t kBlockBytes = size_t{1} << 20;
+/// No value holds it, since quotes are escaped there.
+constexpr std::string_view kEntryStart = R"({"time":)";
 
 /// In their order.
 std::vector<std::string> lines_with(std::string_view text, std::string_view needle) {
   std::vector<std::string> lines;
   while (const void* found = memmem(text.data(), text.size(), needle.data(), needle.size())) {
     const size_t at = static_cast<const char*>(found) - text.data();
-    const size_t start = text.rfind('\n', at) + 1;
+    // A full disk can leave another shard's half line before it, with no line's end between.
+    const size_t line = text.rfind('\n', at) + 1;
+    const size_t last_entry = text.substr(line, at - line).rfind(kEntryStart);
+    const size_t start = line + (last_entry == std::string_view::npos ? 0 : last_entry);
     const size_t end = text.find('\n', at);
     if (end == std::string_view::npos) break;  // it is still being written
     lines.emplace_back(text.substr(start, end - start));
