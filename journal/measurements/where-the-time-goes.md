@@ -86,7 +86,7 @@ nginx took 103 to 171 µs on five of those gateways' machines, in the steady ben
 
 Before the site's loss, the late requests are mostly [those that full links lose](late-requests.md), since the model scores about the same.
 
-After it, the clients of two machines stayed at 37% on time, and 14 others at about 77%. Those two held three sites each, which took the lost site's load.
+After it, the clients of two machines stayed at 37% on time, and 14 others at about 77%. Those two held three sites each, some of them busy.
 Their lab logs warned 530 times that the wire was late, and their local BGP sessions timed out. So the lab's own threads were most likely dropping packets there.
 Two thirds of the gateways then sent 100,000 to 150,000 retransmit hints a second each, which may have kept those threads full. I did not test that.
 
@@ -100,7 +100,7 @@ Two thirds of the gateways then sent 100,000 to 150,000 retransmit hints a secon
 | 4 | 16 matches | Kept, in 1.2 billion cases |
 | 5 | 740,549 violations | 420,088 |
 
-- **The reorderings are probably the lab's clocks.** Its clock error was 6.7 s, and the check of order allows for none. In two examples, one origin's receipts are dated 0.2 to 0.3 s after their clients had the answers. The one example with both receipts has them 0.14 s apart, at that origin and another.
+- **The reorderings are probably the lab's clocks.** Its clock error was 6.7 s, and the check of order allows for none. In two examples, one origin's receipts are dated 0.17 and 0.27 s after their clients had the answers. The one example with both receipts has them 0.14 s apart, at that origin and another.
 - **The holes** are requests that ran behind one whose client timed out. That fits [a refusal that was never read](../../docs/known-issues.md), and was not traced.
 - **The matches are chance.** The five examples are all one retransmit hint, which quotes its client's own sequence number, 0x976fd50a. Reversed, that reads as a gateway's address. The judge excuses such a number in a TCP header, and not in a quoted one.
 
