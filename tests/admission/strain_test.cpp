@@ -49,6 +49,7 @@ class SlowGateway : public testing::Test {
 };
 
 TEST_F(SlowGateway, KeepsAnsweringUnderThreeTimesItsCapacityAndRecovers) {
+  handshake = 3ms;
   run(3000, 20s);
   longest_lag = {};
   run(3000, 60s);
@@ -95,8 +96,7 @@ TEST_F(SlowGateway, LetsRegularsInUnlessTheyAreTheCrowd) {
 
 TEST_F(SlowGateway, RefusesInTimeFromTheStartOfAnOverload) {
   run(3000, 20s);
-  test::OpenBug bug("refusals take time too, and the door closes only once there is a backlog");
-  bug.expect_at_most("longest wait", to_seconds(longest_lag), 2, 3.5);
+  EXPECT_LE(longest_lag, 2s);
 }
 
 TEST_F(SlowGateway, OpensItsDoorSoonAfterAnOverloadIfFewAreKnocking) {
