@@ -261,7 +261,7 @@ class MeshParser {
   }
 
   /// One machine's session, which may take its far address and its interface from the site's `neighbour`.
-  static Neighbour read_session(TomlTable& table, Neighbour neighbour) {
+  Neighbour read_session(TomlTable& table, Neighbour neighbour) const {
     if (table.find("address") || neighbour.address == IpAddress())
       std::tie(neighbour.address, neighbour.second_address) = read_families(table.require("address"));
     std::tie(neighbour.local_address, neighbour.second_local_address) =
@@ -269,6 +269,11 @@ class MeshParser {
     if (neighbour.local_address.is_v4() != neighbour.address.is_v4() ||
         neighbour.second_local_address.has_value() != neighbour.second_address.has_value())
       table.require("local_address").fail("must be of the same family as address");
+    for (const Neighbour& session : neighbour.sessions()) {
+      if (is_announced(session.local_address))
+        table.require("local_address")
+            .fail_unless_record("must lie outside the prefixes, where BGP is dropped");
+    }
     if (table.find("interface") || neighbour.interface.empty())
       neighbour.interface = read_name(table.require("interface"), "-_.");
     return neighbour;

@@ -72,6 +72,18 @@ TEST(MeshParser, NamesTheLineAndTheCause) {
   }
 }
 
+TEST(MeshParser, RefusesASessionWithinThePrefixesExceptInARecord) {
+  for (const std::string prefix : {"198.18.1.0/24", "2001:db8::/48"}) {
+    const std::string text =
+        absl::StrReplaceAll(example(), {{"prefixes = [", "prefixes = ['" + prefix + "', "},
+                                        {R"("198.18.1.1")", R"(["198.18.1.1", "2001:db8::1"])"},
+                                        {R"("198.18.1.2")", R"(["198.18.1.2", "2001:db8::2"])"}});
+    EXPECT_THAT([&] { parse_mesh_config(text, "mesh.toml"); },
+                testing::ThrowsMessage<InputError>(testing::HasSubstr("local_address must lie outside")));
+    EXPECT_EQ(parse_recorded_mesh(text, "mesh.toml").prefixes.size(), 2);
+  }
+}
+
 /// Adds a site whose two machines share a LAN with their router.
 MeshConfig with_two_machines(const std::string& from = "", const std::string& to = "") {
   const std::string site = R"(

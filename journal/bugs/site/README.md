@@ -16,6 +16,7 @@ The usual cause is a site that went on announcing after it had lost something th
 - [A site that missed a new knock key became a black hole](missed-knock-key-black-hole.md)
 - [A site stayed dark once its backhaul address was on another interface](moved-backhaul-address-darkens-site.md)
 - [IPv6 was never announced if the session came up before the address](next-hop-is-chosen-once.md)
+- [A prefix that held a session's address took the site's routes](prefix-holds-a-sessions-address.md)
 - [Waiting clients hung after their router's MAC address changed](replaced-router-leaves-clients-waiting.md)
 - [A replayed first handshake packet drew an answer](replayed-hello-is-answered.md)
 - [A restart killed a site whose password file was unreadable](restart-dies-on-password.md)
