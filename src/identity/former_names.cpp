@@ -93,6 +93,18 @@ FormerNames follow_renames(const FormerNames& names, const MeshConfig& earlier, 
       inherit(old.name);
     }
   }
+  const auto has_heir = [&](const std::string& name) {
+    return std::ranges::any_of(followed,
+                               [&](const auto& one) { return std::ranges::count(one.second, name) > 0; });
+  };
+  FormerNames absent;
+  for (const auto& [name, former] : names) {
+    if (has_service(next, name) || has_heir(name)) continue;
+    for (const std::string& old : former) {
+      if (!has_service(next, old)) absent[name].push_back(old);
+    }
+  }
+  followed.merge(absent);
   return followed;
 }
 

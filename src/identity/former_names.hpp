@@ -18,7 +18,8 @@ using FormerNames = std::map<std::string, std::vector<std::string>>;
 /// Those in the folder's file, if it has one, and each `former_name` of its description.
 FormerNames read_former_names(const Path& folder, const config::MeshConfig& mesh);
 void write_former_names(const Path& folder, const FormerNames& names);
-/// From those of `earlier`. A name that another service has taken is dropped.
+/// From those of `earlier`. A name that another service has taken is dropped. A service that is removed keeps
+/// its names for its return, since `next` may be a draft that no node ever gets.
 FormerNames follow_renames(const FormerNames& names, const config::MeshConfig& earlier,
                            const config::MeshConfig& next);
 

@@ -25,7 +25,7 @@ TEST(FormerNames, PassToTheServiceThatTakesOverTheHostsOrTheServers) {
   EXPECT_EQ(follow_renames(names, earlier, earlier), names);
   EXPECT_EQ(follow_renames(names, earlier, with("store", "a.example", "10.0.0.42")), renamed);
   EXPECT_EQ(follow_renames(names, earlier, with("store", "b.example", "10.0.0.41")), renamed);
-  EXPECT_EQ(follow_renames(names, earlier, with("store", "b.example", "10.0.0.42")), FormerNames());
+  EXPECT_EQ(follow_renames(names, earlier, with("store", "b.example", "10.0.0.42")), names);
   EXPECT_EQ(follow_renames(names, earlier, with("stall", "a.example", "10.0.0.41")),
             (FormerNames{{"stall", {"shop"}}}));
 }
@@ -34,6 +34,17 @@ TEST(FormerNames, EndWhenAnotherServiceTakesThem) {
   EXPECT_EQ(follow_renames({{"payments", {"store"}}}, with("shop", "a.example", "10.0.0.41"),
                            with("store", "b.example", "10.0.0.42")),
             FormerNames());
+}
+
+TEST(FormerNames, OutlastDraftsThatLackTheirService) {
+  const config::MeshConfig right = with("shop", "a.example", "10.0.0.41");
+  const auto after_drafts_with = [&](const std::string& other) {
+    const config::MeshConfig draft = with(other, "b.example", "10.0.0.42");
+    const FormerNames first = follow_renames({{"shop", {"booth", "stall"}}}, right, draft);
+    return follow_renames(follow_renames(first, draft, draft), draft, right);
+  };
+  EXPECT_EQ(after_drafts_with("store"), (FormerNames{{"shop", {"booth", "stall"}}}));
+  EXPECT_EQ(after_drafts_with("stall"), (FormerNames{{"shop", {"booth"}}}));
 }
 
 }  // namespace

@@ -67,6 +67,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A refused restore had already deleted lists](refused-restore-changes-rules.md)
 - [A large list that came during a site's restart took its routes for half a minute](release-passes-a-standby.md)
 - [Renaming a service lifted its request rules](rename-lifts-request-rules.md)
+- [A draft that no node ever had lifted a renamed service's request rules](draft-lifts-a-renamed-services-rules.md)
 - [A repeated restore counts an outage](repeated-restore-counts-an-outage.md)
 - [One request could count several times against a limit](request-counts-twice.md)
 - [A gateway's restart during a hold withdrew every site](restart-in-a-hold-withdraws-every-site.md)
