@@ -37,12 +37,14 @@ Editor::Editor(std::shared_ptr<rules::Book> book, History history, Version last,
       partners_(book_->partners(), last) {}
 
 void Editor::submit(Submission submission, Done done) {
-  if (queue_.size() >= kMaxWaiting || queued_bytes_ + submission.bytes > kMaxWaitingBytes) {
+  const bool is_full = queue_.size() >= kMaxWaiting || queued_bytes_ + submission.bytes > kMaxWaitingBytes;
+  if (is_full && !submission.is_urgent) {
     if (auto verdict = recognise_retry(submission.receipt)) return done(std::move(*verdict));
     return done({Verdict::Kind::busy, "too many writes are waiting for the sites; try again shortly"});
   }
   queued_bytes_ += submission.bytes;
-  queue_.emplace_back(std::move(submission), std::move(done));
+  const auto place = submission.is_urgent ? queue_.begin() : queue_.end();
+  queue_.emplace(place, std::move(submission), std::move(done));
   resume();
 }
 
@@ -56,7 +58,7 @@ void Editor::resume() {
 
 /// False if none waits, or none may run.
 bool Editor::start_write() {
-  auto circumstances = queue_.empty() ? std::nullopt : hooks_.circumstances();
+  auto circumstances = queue_.empty() ? std::nullopt : hooks_.circumstances(queue_.front().first.is_urgent);
   if (!circumstances) return false;
   auto [submission, done] = std::move(queue_.front());
   queue_.pop_front();

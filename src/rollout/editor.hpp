@@ -18,6 +18,7 @@ struct Submission {
   size_t bytes = 0;                        ///< What it holds in memory while it waits.
   std::optional<Roster> roster;            ///< A new one, from this version on.
   bool skip_if_idle = false;               ///< Makes no version unless it changes a rule.
+  bool is_urgent = false;                  ///< Goes before those that wait, and does not wait for the sites.
 };
 
 struct Verdict {
@@ -43,7 +44,7 @@ class Editor {
   using Done = std::function<void(Verdict)>;
   struct Hooks {
     /// Nothing while writers must wait. The editor fills in the version.
-    std::function<std::optional<rules::Circumstances>()> circumstances;
+    std::function<std::optional<rules::Circumstances>(bool is_urgent)> circumstances;
     std::function<void(const stored::Receipt&, rules::Edited, const History::Evicted&, std::optional<Roster>)>
         on_version;
   };

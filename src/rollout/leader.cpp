@@ -115,8 +115,8 @@ bool Leader::withholds() const {
          served_.snapshot_version().value < state().skipped_to();
 }
 
-std::optional<rules::Circumstances> Leader::circumstances() const {
-  if (lag() > kMaxLag || unstaged_records_ > kMaxUnstagedRecords) return std::nullopt;
+std::optional<rules::Circumstances> Leader::circumstances(bool is_urgent) const {
+  if (!is_urgent && (lag() > kMaxLag || unstaged_records_ > kMaxUnstagedRecords)) return std::nullopt;
   return rules::Circumstances{.now = clock(),
                               .capacity = capacity(),
                               .max_cut_off_share = setup_.settings.max_cut_off_share,
@@ -240,8 +240,9 @@ void Leader::do_chores() {
     submit(std::move(submission), [this](const Verdict&) { changing_roster_ = false; });
   }
   if (editor_.next_expiry() != 0 && editor_.next_expiry() <= clock() && !std::exchange(expiring_, true)) {
-    submit(automatic_write("expiry", "expire", {Kind::expire}),
-           [this](const Verdict&) { expiring_ = false; });
+    Submission submission = automatic_write("expiry", "expire", {Kind::expire});
+    submission.is_urgent = true;  // it only removes rules, so it cannot outrun a slow site for long
+    submit(std::move(submission), [this](const Verdict&) { expiring_ = false; });
   }
 }
 

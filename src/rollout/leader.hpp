@@ -89,7 +89,7 @@ class Leader {
 
   /// Whether versions are stored, but go no further.
   [[nodiscard]] bool withholds() const;
-  [[nodiscard]] std::optional<rules::Circumstances> circumstances() const;
+  [[nodiscard]] std::optional<rules::Circumstances> circumstances(bool is_urgent) const;
   void on_version(const stored::Receipt& receipt, rules::Edited edited, const History::Evicted& evicted,
                   std::optional<Roster> roster);
   void on_stored();

@@ -163,6 +163,23 @@ TEST_F(RolloutTest, WritersWaitForAStuckSiteAndThenLeaveItBehind) {
   EXPECT_EQ(mesh.announcing(), 3);
 }
 
+TEST_F(RolloutTest, ARuleExpiresOnTimeWhileWritersWait) {
+  const rules::Match match{*Prefix::parse("198.51.100.7")};
+  rules::Record record{{{match, rules::Action::drop}}};
+  record.expires = 5;
+  mesh.leader()->submit(automatic_write("test", "", {.list = "test", .records = {record}}),
+                        [](const Verdict&) {});
+  mesh.run_for(500ms);
+  mesh.sites["site-0"].filter_is_stuck = true;
+  mesh.run_for(4s);
+  ASSERT_GT(mesh.leader()->editor().waiting(), 0);
+  EXPECT_TRUE(mesh.sites["site-1"].staged.contains(match));
+  mesh.run_for(2s);
+  EXPECT_FALSE(mesh.sites["site-1"].staged.contains(match));
+  EXPECT_GT(mesh.leader()->editor().waiting(), 0);
+  EXPECT_EQ(mesh.withdrawals(), 0);
+}
+
 TEST_F(RolloutTest, ASiteThatKeepsStartingAnewHoldsWritersOnlyForAWhile) {
   mesh.sites["site-0"].filter_is_stuck = true;
   wire::Ask lie;

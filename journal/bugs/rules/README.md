@@ -28,6 +28,7 @@ Backups, restores and changes of leader lost or reordered rules, and block lists
 - [A list's first entries were taken for titles](entries-taken-for-titles.md)
 - [An escaped star became a wildcard](escaped-star-becomes-a-wildcard.md)
 - [Each change of leader made expiry up to 5 s late](expiry-late-after-leader-change.md)
+- [No rule expired while one slow site fetched a large list](expiry-waits-for-a-slow-site.md)
 - [`explain` said that a blocked address passes during a hold](explain-ignores-a-hold.md)
 - [An export half-way through a restore emptied the saved plan](export-half-way-through-a-restore.md)
 - [Gateways went on protecting a partner that `sync` or `clear` removed](former-partner-stays-protected.md)
