@@ -11,11 +11,20 @@ constexpr Duration kHeartbeatPeriod = 100ms;
 size_t count_queues(const config::Machine& site) {
   size_t most = 1;
   for (const config::Neighbour& neighbour : site.neighbours)
-    most = std::max(most, Interface(neighbour.interface).receive_queues());
+    most = std::max(most, Interface::even_if_missing(neighbour.interface).receive_queues());
   cpu_set_t allowed;
   const size_t processors =
       ::sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : most;
   return std::min<size_t>({most, processors, kMaxQueues});
+}
+
+/// A dead card must not keep the other uplinks dark.
+void require_an_uplink(const config::Machine& site) {
+  const auto is_missing = [](const config::Neighbour& neighbour) {
+    return Interface::even_if_missing(neighbour.interface).index() == 0;
+  };
+  if (!site.neighbours.empty() && std::ranges::all_of(site.neighbours, is_missing))
+    Interface::even_if_missing(site.neighbours.front().interface).require();
 }
 
 }  // namespace
@@ -49,6 +58,7 @@ void Dataplane::Parts::vouch(Instant now) {
 Dataplane::Dataplane(Loop& loop, const config::MeshConfig& mesh, const config::Machine& site,
                      size_t max_packet_bytes, std::uint64_t hash_seed,
                      std::optional<rules::Capacity> rule_room) {
+  require_an_uplink(site);
   TableSizes sizes = table_sizes(mesh, site);
   sizes.rules = rule_room.value_or(sizes.rules);
   parts_ = std::make_unique<Parts>(loop, sizes, Queues{hash_seed, count_queues(site)}, max_packet_bytes);

@@ -249,7 +249,7 @@ Findings check_backhaul(const config::Member& member) {
 void check_interface_of(const config::Neighbour& neighbour) {
   const std::vector<Device> devices = list_devices();
   const auto named = std::ranges::find(devices, neighbour.interface, &Device::name);
-  if (named == devices.end() || has_local_address(neighbour, *named, devices)) return;
+  if (named != devices.end() && has_local_address(neighbour, *named, devices)) return;
   std::string elsewhere;
   for (const Device& device : devices) {
     if (!device.addresses.contains(neighbour.local_address)) continue;

@@ -197,6 +197,25 @@ TEST_F(OnInterfaces, FollowsAnInterfaceThatIsMadeAnew) {
   EXPECT_THAT(links_of_clean, testing::ElementsAre(0));
 }
 
+TEST_F(OnInterfaces, StartsWithoutOneOfItsInterfacesAndTakesItWhenItAppears) {
+  auto& neighbours = config.sites[0].machines[0].neighbours;
+  neighbours.insert(neighbours.begin(), {.name = "late", .interface = "up1"});
+  const auto dataplane = start();
+  EXPECT_TRUE(Interface("up0").attached());
+  EXPECT_THAT(dataplane->unfiltered(), testing::ElementsAre("late"));
+  EXPECT_NO_THROW(dataplane->check(config, config.sites[0].machines[0]));
+  const UniqueFd second = host.add_device("up1", Framing::ethernet);
+  for (const Instant limit = Clock::now() + 60s; !dataplane->unfiltered().empty() && Clock::now() < limit;)
+    turn_loop();
+  EXPECT_THAT(dataplane->unfiltered(), testing::IsEmpty());
+  EXPECT_TRUE(Interface("up1").attached());
+}
+
+TEST_F(OnInterfaces, DoesNotStartWithoutAnyOfItsInterfaces) {
+  config.sites[0].machines[0].neighbours[0].interface = "up1";
+  EXPECT_THAT([&] { start(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("no interface up1")));
+}
+
 TEST_F(OnInterfaces, AFrozenDaemonAnswersNothingAndDropsWhatWaited) {
   const auto dataplane = start();
   send(wire, framed(segment(kFlow)));

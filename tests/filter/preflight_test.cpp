@@ -101,6 +101,7 @@ echo "[$(device eth0 1), $(device eth1 2 '"master":"br0",'), $(device br0 3 "$(k
   EXPECT_THAT(refused_with("eth0"), ElementsAre(2, 3));
   EXPECT_THAT(refused_with("eth1"), ElementsAre(1, 4, 5));
   EXPECT_THAT(refused_with("outer"), ElementsAre(1, 2, 3));
+  EXPECT_THAT(refused_with("misspelt"), ElementsAre(1, 2, 3, 4, 5));
   ::setenv("PATH", path.c_str(), 1);
 }
 

@@ -14,6 +14,7 @@ The usual cause is a site that went on announcing after it had lost something th
 - [A site that gained IPv6 announced it before it could serve it](ipv6-is-announced-before-it-is-served.md)
 - [A site with many prefixes and Flowspec neighbours went dark](long-order-never-reaches-the-keeper.md)
 - [A site that missed a new knock key became a black hole](missed-knock-key-black-hole.md)
+- [A site could not start while one uplink's device was missing](missing-device-stops-a-site.md)
 - [A site stayed dark once its backhaul address was on another interface](moved-backhaul-address-darkens-site.md)
 - [IPv6 was never announced if the session came up before the address](next-hop-is-chosen-once.md)
 - [A prefix that held a session's address took the site's routes](prefix-holds-a-sessions-address.md)

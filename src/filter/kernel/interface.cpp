@@ -25,7 +25,18 @@ const char* name_of(XdpMode mode) {
   return mode == XdpMode::native ? "native" : "generic";
 }
 
-Interface::Interface(std::string name) : name_(std::move(name)), index_(::if_nametoindex(name_.c_str())) {
+Interface::Interface(std::string name) : Interface(even_if_missing(std::move(name))) {
+  require();
+}
+
+Interface Interface::even_if_missing(std::string name) {
+  Interface interface;
+  interface.index_ = ::if_nametoindex(name.c_str());
+  interface.name_ = std::move(name);
+  return interface;
+}
+
+void Interface::require() const {
   if (index_ == 0) throw Error("this host has no interface {}: `ip link` lists those that it has", name_);
 }
 
@@ -40,6 +51,7 @@ std::vector<Interface> Interface::all() {
 }
 
 std::optional<AttachedProgram> Interface::attached() const {
+  require();
   bpf_xdp_query_opts query;
   clear_options(query);
   check_errno(bpf_xdp_query(index_, 0, &query), "ask for the XDP program on " + name_);

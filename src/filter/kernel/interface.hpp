@@ -33,10 +33,15 @@ class Interface {
   /// Throws Error if there is none of that name.
   explicit Interface(std::string name);
 
+  /// If there is none of that name, its index is zero, and to ask about its program throws Error.
+  static Interface even_if_missing(std::string name);
   static std::vector<Interface> all();
 
   [[nodiscard]] const std::string& name() const { return name_; }
   [[nodiscard]] uint32_t index() const { return index_; }
+
+  /// Throws Error if it was missing.
+  void require() const;
 
   [[nodiscard]] std::optional<AttachedProgram> attached() const;
   /// The earlier filter, if there is one. Throws Error if some other program is attached.
@@ -54,10 +59,12 @@ class Interface {
   static std::map<IpAddress, ArpEntry> arp_table();
 
  private:
+  Interface() = default;
+
   [[nodiscard]] int swap_program(int from, int to, XdpMode mode) const;
 
   std::string name_;
-  uint32_t index_;
+  uint32_t index_ = 0;
 };
 
 }  // namespace seawall::filter

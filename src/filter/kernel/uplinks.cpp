@@ -55,8 +55,9 @@ void Uplinks::configure(const std::vector<config::Neighbour>& neighbours) {
   std::map<std::string, Uplink> wanted;
   for (const auto& neighbour : neighbours) {
     const auto kept = uplinks_.find(neighbour.interface);
-    wanted.try_emplace(neighbour.interface,
-                       kept != uplinks_.end() ? kept->second : Uplink{Interface(neighbour.interface)});
+    wanted.try_emplace(neighbour.interface, kept != uplinks_.end()
+                                                ? kept->second
+                                                : Uplink{Interface::even_if_missing(neighbour.interface)});
   }
   for (auto& [name, uplink] : uplinks_) {
     if (!wanted.contains(name)) detach(uplink);

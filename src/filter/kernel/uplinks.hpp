@@ -19,9 +19,10 @@ class Uplinks {
  public:
   Uplinks(Loop& loop, int program, Links& links) : program_(program), links_(links), inspector_(loop, 1) {}
 
-  /// Throws Error if configure() would, or if a new interface has some other program.
+  /// Throws Error if configure() would, or if a new interface is missing or has some other program.
   void check(const std::vector<config::Neighbour>& neighbours) const;
-  /// If the filter is attached, it follows to new interfaces and leaves those that are gone.
+  /// If the filter is attached, it follows to new interfaces and leaves those that are gone. One that is
+  /// missing stays unfiltered until it appears.
   void configure(const std::vector<config::Neighbour>& neighbours);
   void attach();
   void detach();
