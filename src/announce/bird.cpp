@@ -4,6 +4,7 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <sys/socket.h>
@@ -29,26 +30,40 @@ constexpr sockaddr_un kControlSocket = {.sun_family = AF_UNIX, .sun_path = "bird
 
 /// Without it, BIRD takes the BFD ports on every address, from any other daemon of the host.
 constexpr std::string_view kStrictBfd = "protocol bfd { strict bind; }\n";
+/// A session takes the lower of two hold times. With one of 0, a neighbour would keep a dead site's route.
+constexpr std::string_view kLeastHoldTime = "min hold time 3;";
 
 // Not write_file(): a withdrawal must not wait for a disk.
 void write_at_once(const char* file, std::string_view text) {
   if (!(std::ofstream(file) << text << std::flush)) throw Error("cannot write {}", file);
 }
 
-/// Older versions of BIRD refuse the option.
-bool knows_strict_bfd() {
+/// Older versions of BIRD refuse some options.
+bool accepts(std::string_view protocol) {
   constexpr const char* kTrialFile = "trial.conf";
-  static const bool knows = [] {
-    write_at_once(kTrialFile, fmt::format("router id 1;\n{}", kStrictBfd));
-    return run({.arguments = {"bird", "-p", "-c", kTrialFile}}).exit_code == 0;
-  }();
+  write_at_once(kTrialFile, fmt::format("router id 1;\n{}", protocol));
+  return run({.arguments = {"bird", "-p", "-c", kTrialFile}}).exit_code == 0;
+}
+
+bool knows_strict_bfd() {
+  static const bool knows = accepts(kStrictBfd);
   return knows;
 }
 
-// The keeper chooses, and not the daemon, since a change of that option ends the sessions of a running BIRD.
+bool knows_least_hold_time() {
+  static const bool knows = accepts(fmt::format(
+      "protocol bgp {{ local as 1; neighbor 192.0.2.1 as 2; ipv4 {{ import none; export none; }}; {} }}\n",
+      kLeastHoldTime));
+  return knows;
+}
+
+// The keeper adds these options, and not the daemon, since a change of one ends the sessions of a running
+// BIRD.
 void write_config(std::string config) {
   if (const size_t at = config.find(kBfdProtocol); at != std::string::npos && knows_strict_bfd())
     config.replace(at, kBfdProtocol.size(), kStrictBfd);
+  if (knows_least_hold_time())
+    absl::StrReplaceAll({{"\n  hold time ", fmt::format("\n  {}\n  hold time ", kLeastHoldTime)}}, &config);
   write_at_once(kConfigFile, config);
 }
 

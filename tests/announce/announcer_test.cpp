@@ -88,6 +88,16 @@ TEST_F(Announcing, FollowsThePlanWhileTheHoldLasts) {
   EXPECT_TRUE(eventually([&] { return announcer->sessions()[0].exporting; }));
 }
 
+TEST_F(Announcing, RefusesANeighbourThatWouldNeverNoticeItsDeath) {
+  start("hold time 0;");
+  hold();
+  const auto is_refused = [&] {
+    return announcer->sessions()[0].detail.find("Unacceptable hold time") != std::string::npos;
+  };
+  ASSERT_TRUE(eventually([&] { return is_refused() || neighbour.has_route(); }));
+  EXPECT_FALSE(neighbour.has_route());
+}
+
 class AskingForFilters : public Announcing {
  protected:
   AskingForFilters() {

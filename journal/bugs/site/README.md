@@ -11,6 +11,7 @@ The usual cause is a site that went on announcing after it had lost something th
 - [Forged BFD packets reached BIRD](forged-bfd-reaches-bird.md)
 - [BIRD and its keeper, frozen together, were never replaced](frozen-bird-and-keeper.md)
 - [The guard for live clients missed rules with conditions](guard-misses-conditions.md)
+- [A dead site kept its route if its neighbour offered a hold time of 0](hold-time-of-zero.md)
 - [A site that gained IPv6 announced it before it could serve it](ipv6-is-announced-before-it-is-served.md)
 - [A site with many prefixes and Flowspec neighbours went dark](long-order-never-reaches-the-keeper.md)
 - [A site that missed a new knock key became a black hole](missed-knock-key-black-hole.md)
