@@ -9,8 +9,10 @@ void add_sibling_board(node::Node& gateway) {
                                                        const mesh::Peer& from, ByteView payload) mutable {
     if (from.role == config::Role::controller) {
       wire::Reach reach;
-      for (const mesh::Peer& site : gateway.mesh().peers(config::Role::site)) {
-        if (site.reachable) reach.add_machines(site.id.value);
+      for (const config::Machine* machine : gateway.config().machines()) {
+        const mesh::Peer* peer = gateway.mesh().find_peer(machine->id);
+        (peer != nullptr && peer->reachable ? reach.mutable_machines() : reach.mutable_unreached())
+            ->Add(machine->id.value);
       }
       return send_latest(gateway.mesh(), from.id, mesh::Topic::siblings, reach.SerializeAsString());
     }

@@ -1,7 +1,7 @@
 """A node that has missed a reload refuses the nodes that are new."""
 from rig.client import tally
 from rig.mesh import Mesh
-from rig.network import link
+from rig.network import drop, link
 from rig.shell import require, together, until
 from rig.sites import announced
 
@@ -33,6 +33,19 @@ def test_new_clients_avoid_a_gateway_that_does_not_know_an_announcing_site():
     assert until(lambda: origins_in_use() == {"a", "c"}, 60, 1)
     mesh.reload("b1")
     assert until(lambda: origins_in_use() == {"a", "b", "c"}, 60, 1)
+
+
+def test_a_broken_path_to_a_gateway_is_not_taken_for_a_missed_reload():
+    """Only the controller reaches b1, and it reaches s2 only through a relay. So nobody can relay between those two."""
+    mesh = announced(Mesh(ORIGINS, sites={"s1": [link(1, prefer=200)], "s2": [link(2)]}))
+    mesh.kill("s2")
+    require(until(lambda: 2 not in mesh.router.routes(), 60), "the dead site kept its route")
+    others = ", ".join(mesh.address[name] for name in ("a1", "c1", "s1", "s2"))
+    drop("b1", f"ip saddr {{ {others} }}")
+    drop("c-1", f"ip saddr {mesh.address['s2']}")
+    mesh.start("s2")
+    assert until(lambda: 2 in mesh.router.routes(), 60)
+    assert not until(lambda: lacks(mesh, "c-1", "a session between"), 5)
 
 
 def test_a_site_that_hears_no_controller_cannot_be_drained():

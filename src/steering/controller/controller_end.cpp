@@ -44,7 +44,7 @@ ControllerEnd::ControllerEnd(node::Node& node, store::Store& store, RefuseExport
   node.mesh().on_receive(mesh::Topic::load, std::bind_front(&ControllerEnd::on_report, this));
   node.mesh().on_receive(mesh::Topic::siblings, [this](const mesh::Peer& from, ByteView payload) {
     const auto reach = mesh::decode<wire::Reach>(payload);
-    if (reach && from.role == config::Role::gateway) services_.hearsay.on_answer(*reach);
+    if (reach && from.role == config::Role::gateway) services_.hearsay.on_answer(from.id, *reach);
   });
   node.on_reload([this] { reload_atlas(); });
   add_routes(services_, [this] { return leader_.get(); });
@@ -98,7 +98,7 @@ void ControllerEnd::on_report(const mesh::Peer& from, ByteView payload) {
 }
 
 void ControllerEnd::tick(Instant now) {
-  services_.hearsay.tick(leader_ != nullptr, now);
+  services_.hearsay.tick(leader_ != nullptr);
   if (leader_) return leader_->tick(now);
   if (term_ && !reading_) take_over();
 }

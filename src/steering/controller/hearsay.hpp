@@ -1,10 +1,12 @@
 // Tells nodes that are down from those that run, but refuse some others because they have missed a reload.
 //
-// Such a site may know none of the present controllers, and announce on the gateways' lease. So while the
-// leader misses a site's machine, it asks the gateways whether they reach it.
+// Such a site may know none of the present controllers, and announce on the gateways' lease. Such a
+// gateway looks to a new site like one behind a broken path. So the leader asks the gateways which machines
+// they know, and which of those they reach.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "steering/wire.hpp"
 
@@ -15,11 +17,11 @@ class Hearsay {
   Hearsay(mesh::Mesh& mesh, const config::MeshConfig& config) : mesh_(mesh), config_(config) {}
 
   /// Call it each second.
-  void tick(bool is_leading, Instant now);
-  void on_answer(const wire::Reach& reach);
+  void tick(bool is_leading);
+  void on_answer(config::NodeId gateway, const wire::Reach& reach);
 
-  /// We have reached that gateway for longer than a site needs to meet it.
-  [[nodiscard]] bool is_running(config::NodeId gateway, Instant now) const;
+  /// We reach that gateway, and it says that its config lacks that machine.
+  [[nodiscard]] bool refuses(config::NodeId gateway, config::NodeId machine) const;
   /// Gateways go on reaching that machine, and we do not.
   [[nodiscard]] bool is_deaf(config::NodeId machine) const;
 
@@ -34,8 +36,8 @@ class Hearsay {
 
   mesh::Mesh& mesh_;
   const config::MeshConfig& config_;
-  std::map<config::NodeId, Instant> reached_since_;  // by gateway
-  std::map<config::NodeId, Span> heard_of_;          // by machine, since we last reached it
+  std::map<config::NodeId, std::set<std::uint32_t>> known_to_;  // by gateway
+  std::map<config::NodeId, Span> heard_of_;                     // by machine, since we last reached it
   std::uint64_t round_ = 0;
   bool is_answered_ = false;
 };

@@ -102,11 +102,13 @@ std::string unknown_to(const wire::Report& report, node::Node& node) {
   return {};
 }
 
-/// A gateway that has missed the reload for a site refuses it, so the site lacks its flows.
-void note_unmet_gateways(SiteReport& read, const wire::Report& report, Services& services, Instant now) {
+/// A gateway that has missed the reload for a site refuses it, so the site lacks its flows. One that is only
+/// out of its reach does not count, or one broken path would withdraw sites and steer clients.
+void note_unmet_gateways(SiteReport& read, config::NodeId machine, const wire::Report& report,
+                         Services& services) {
   for (const std::uint32_t id : report.unmet_gateways()) {
     const config::Gateway* gateway = services.node.config().find_gateway({id});
-    if (gateway == nullptr || !services.hearsay.is_running(gateway->id, now)) continue;
+    if (gateway == nullptr || !services.hearsay.refuses(gateway->id, machine)) continue;
     if (!read.is_silent) read.gateways.erase(id);
     if (!read.unknown.empty()) continue;
     read.unknown = gateway->name;
@@ -249,7 +251,7 @@ void Leader::on_report(config::NodeId from, const wire::Report& report, Instant 
   read.unknown = unknown_to(report, services_.node);
   read.is_silent = report.orders().drained() || !report.orders().awaited_endpoint().empty() ||
                    std::ranges::none_of(report.links(), &wire::Report::Link::usable);
-  note_unmet_gateways(read, report, services_, now);
+  note_unmet_gateways(read, from, report, services_);
   auto whole = machines.on_report(machine, std::move(read), drained_machines(), now);
   const bool is_judged = whole.has_value();
   if (whole) scheduler_->on_report(*site, std::move(*whole), now);
