@@ -65,14 +65,20 @@ void Witness::review_doubt() {
 
 void Witness::tick() {
   if (config_.find_gateway(mesh_.self()) == nullptr) review_doubt();
-  const bool cut_off = is_cut_off() || doubt_left_ > 0s;
+  const bool is_alone = is_cut_off();
+  const bool cut_off = is_alone || doubt_left_ > 0s;
   v1::GatewayMessage message;
   if (doubt_left_ > 0s) message.mutable_testimony()->set_is_outnumbered(true);
   for (const config::Gateway* gateway : config_.gateways()) {
     Duration& missed = missed_[gateway->id];
     missed = gateway->id == mesh_.self() || is_reachable(mesh_, gateway->id) ? 0s : missed + kPeriod;
     if (cut_off) missed = std::min(missed, kPatience / 2);  // and gateways get time to be heard again
-    if (missed >= kPatience) message.mutable_testimony()->add_silent_gateways(gateway->id.value);
+    const auto lost = lost_for_.find(gateway->id);
+    // A site of 0.5.0 does not withdraw for a doubt, so its clients would hang without a reset.
+    const bool is_named_for_old_sites =
+        doubt_left_ > 0s && !is_alone && (lost == lost_for_.end() || lost->second >= kPatience);
+    if (missed >= kPatience || is_named_for_old_sites)
+      message.mutable_testimony()->add_silent_gateways(gateway->id.value);
   }
   if (!message.has_testimony()) return;
   const std::string payload = message.SerializeAsString();

@@ -1,6 +1,7 @@
 // Open connections while routes move and nodes fail.
 #include <gmock/gmock.h>
 
+#include "flows/flows.pb.h"
 #include "flows/segments.hpp"
 #include "tests/flows/rig.hpp"
 
@@ -320,6 +321,30 @@ TEST_P(Connections, AreNotResetByASiteThatIsCutOff) {
   EXPECT_FALSE(sites[0]->edge.doors) << "nor does it refuse anyone";
   route = [](const auto&) { return 1; };
   EXPECT_TRUE(converses(made));
+}
+
+TEST_P(Connections, AreNotResetOnTheWordOfOutnumberedControllers) {
+  const NodeId gateway = gateways[0]->mesh.self();
+  for (const auto& controller : controllers) cut_off(controller->mesh.self(), true);
+  kill_gateway(0);
+  kill_gateway(1);
+  advance(10s);
+  const auto fate_after_testimony = [&](bool is_outnumbered) {
+    v1::GatewayMessage message;
+    message.mutable_testimony()->set_is_outnumbered(is_outnumbered);
+    message.mutable_testimony()->add_silent_gateways(gateway.value);
+    for (Duration passed{}; passed < 3s; passed += Witness::kPeriod) {
+      for (const auto& controller : controllers) {
+        sites[0]->logic.handle(mesh::Topic::gateways,
+                               {.id = controller->mesh.self(), .role = config::Role::controller},
+                               as_bytes(message.SerializeAsString()), now);
+      }
+      advance(Witness::kPeriod);
+    }
+    return sites[0]->logic.roster().fate_of_gateway(gateway);
+  };
+  EXPECT_EQ(fate_after_testimony(true), Fate::unknown);
+  EXPECT_EQ(fate_after_testimony(false), Fate::dead);
 }
 
 TEST_P(Connections, SurviveAShortPauseOfTheirGateway) {

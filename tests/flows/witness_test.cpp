@@ -72,7 +72,7 @@ TEST_F(WitnessOfRegions, DoubtsForAWhileThatMostOfTheMeshHasDiedAtOnce) {
   for (const Duration span : {Duration(5s), Witness::kLongestDoubt - 10s}) {
     const auto testimony = after(span);
     EXPECT_TRUE(testimony.is_outnumbered());
-    EXPECT_EQ(testimony.silent_gateways_size(), 0);
+    EXPECT_EQ(testimony.silent_gateways_size(), 2) << "for sites of 0.5.0";
   }
   const auto testimony = after(10s);
   EXPECT_FALSE(testimony.is_outnumbered());
@@ -84,6 +84,13 @@ TEST_F(WitnessOfRegions, StopsDoubtingOnceTheOthersCouldNotServe) {
   ASSERT_TRUE(after(5s).is_outnumbered());
   reach(true, {13});
   EXPECT_EQ(after(5s).silent_gateways_size(), 1);
+}
+
+TEST_F(WitnessOfRegions, GivesTheOthersTimeToBeHeardWhenItStopsDoubting) {
+  reach(false, {3, 13, 15});
+  ASSERT_TRUE(after(5s).is_outnumbered());
+  reach(true, {13});
+  EXPECT_EQ(after(Witness::kPeriod).silent_gateways_size(), 0);
 }
 
 TEST_F(WitnessOfRegions, BelievesDeathsThatComeInTurn) {

@@ -18,6 +18,9 @@ although the other site could take payments. It also reset 40 of 40 connections 
 The nodes that a controller loses together must be able to serve by themselves, and it must reach no more than half of the sites. It then accuses nobody for 5 minutes,
 and says that it is outnumbered. A site that hears so from most controllers, and reaches only a minority of gateways, withdraws.
 
+A site of 0.5.0 does not understand that word. As first built it neither withdrew nor reset anybody, so its clients hung, as a model that read the change saw. The controller now
+still names the silent gateways, and it is the newer sites that disregard them.
+
 **Cost.** If most of the mesh does die at once, the rest serves no request without a key, and resets nobody, for 5 minutes or until the controllers restart.
 
 **Still open.** A longer partition, a controller that restarts during one, and a region that has most of the sites. Asking the service's address through the uplink would tell the cases apart.

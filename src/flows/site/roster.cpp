@@ -40,8 +40,10 @@ void Roster::handle_session(const mesh::Peer& peer, Instant now) {
 void Roster::handle(const mesh::Peer& from, const v1::GatewayMessage& message, Instant now) {
   if (from.role == config::Role::site) return;
   if (message.has_beacon() && from.role == config::Role::gateway) take_beacon(from, message.beacon(), now);
-  if (message.testimony().is_outnumbered() && from.role == config::Role::controller)
+  if (message.testimony().is_outnumbered() && from.role == config::Role::controller) {
     outnumbered_[from.id] = now;
+    return;  // what it says of gateways is for sites of 0.5.0
+  }
   for (const std::uint32_t id : message.testimony().silent_gateways()) {
     if (config_.find_gateway(NodeId{id}) != nullptr) entries_[NodeId{id}].accusers[from.id] = now;
   }
