@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 
+#include "base/network_namespace.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -29,6 +30,23 @@ TEST(UnconfirmedRequests, BarsAnApplicationUntilItHasLeftTheRecord) {
   review();
   EXPECT_EQ(read_file(record), "");
   EXPECT_FALSE(unconfirmed_requests.bars(application.endpoint()));
+}
+
+TEST(Orphans, AsksAfterManyConnectionsInTurns) {
+  NetworkNamespace::create().visit([] {
+    Loop loop;
+    proxy::Orphans orphans(loop, [](const Endpoint&) { return true; }, {});
+    const Endpoint closed = Endpoint::parse("127.0.0.1:80").value();
+    for (std::uint16_t port = 20'000; port < 22'500; ++port)
+      orphans.hold_for({{closed.address, port}, closed}, std::make_shared<bool>());
+    orphans.look(Clock::now());
+    orphans.look(Clock::now());
+    EXPECT_GE(orphans.count_at(closed), 1500);
+    EXPECT_TRUE(eventually([&] {
+      orphans.look(Clock::now());
+      return orphans.held().empty();
+    }));
+  });
 }
 
 }  // namespace

@@ -8,6 +8,9 @@
 
 **Cost.** A server that answered during the partition closes only when it next retransmits, so those permits can return up to two minutes after the partition ends.
 
+A model that read the change saw that a gateway's whole share could so be asked after in one step of the supervisor, with a socket each. At most 1,000 are now begun
+each half second (`Orphans.AsksAfterManyConnectionsInTurns`). An application's crash is no such case, since a connection that its server ends is settled at once.
+
 **Still open.** A crash within 0.25 s of the request, a gateway that changes its address, and five minutes of silence after a server's removal. Also, any packet
 that the server's kernel sends on the forgotten connection draws a reset, which ends it while its request stays readable. The test met that with a delayed ACK, and waits for it.
 

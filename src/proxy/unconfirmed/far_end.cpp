@@ -41,7 +41,7 @@ bool FarEnd::send_syn() {
   return true;
 }
 
-bool FarEnd::is_gone() {
+bool FarEnd::is_gone(size_t& syns_left) {
   if (socket_) {
     pollfd handshake{.fd = socket_.get(), .events = POLLOUT};
     if (poll(&handshake, 1, 0) <= 0) return false;
@@ -51,6 +51,8 @@ bool FarEnd::is_gone() {
     socket_ = {};
     if (error == 0 || error == ECONNREFUSED || error == ECONNRESET || error == EPIPE) return true;
   }
+  if (syns_left == 0) return false;
+  --syns_left;
   return !send_syn();
 }
 

@@ -15,7 +15,8 @@ class FarEnd {
   FarEnd(const Endpoint& own, const Endpoint& application) : own_(own), application_(application) {}
 
   /// Whether the application has answered or closed, or its host has restarted. Ask until it has.
-  bool is_gone();
+  /// A new SYN is taken from `syns_left`, or waits for a later call.
+  bool is_gone(size_t& syns_left);
 
  private:
   /// False if this host no longer has the address, and so can never ask.

@@ -20,6 +20,8 @@ constexpr Duration kTimerSlack = 50ms;
 /// The requests of a shard's last 0.25 to 0.5 s leave no orphan. At a process that has been frozen for
 /// longer, those that do stand for them.
 constexpr size_t kPermitsForEachOrphan = 4;
+/// Each needs a socket, and the supervisor must not fall silent. With fewer, permits would return slowly.
+constexpr size_t kMostSynsInALook = 1000;
 
 /// The TCP connections of this family that this host has closed first.
 std::vector<inet_diag_msg> closed_here(std::uint8_t family) {
@@ -137,9 +139,11 @@ void Orphans::look(Instant now) {
     std::erase_if(orphans, [&](const auto& one) { return !awaited_.contains(one.first); });
   awaited_ = std::move(orphans);
   std::erase_if(forgotten_, [&](const auto& one) { return listing.ended.contains(one.first); });
-  for (auto one = forgotten_.begin(); one != forgotten_.end();)
-    one =
-        !is_application_(one->first.second) || one->second.is_gone() ? forgotten_.erase(one) : std::next(one);
+  size_t syns_left = kMostSynsInALook;
+  for (auto one = forgotten_.begin(); one != forgotten_.end();) {
+    const bool is_over = !is_application_(one->first.second) || one->second.is_gone(syns_left);
+    one = is_over ? forgotten_.erase(one) : std::next(one);
+  }
 
   held_.resize(std::min(held_.size(), kPermitsForEachOrphan * (awaited_.size() + forgotten_.size())));
   if (!held_.empty()) return next_look_.set(now + kPeriod);
