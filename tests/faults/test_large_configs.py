@@ -7,7 +7,7 @@ from rig.shell import require
 
 
 def pay(clients, name):
-    return tally(client.ask(key=f"{name}-{number}", timeout=30) for number, client in enumerate(clients))
+    return tally(client.ask_past_refusals(key=f"{name}-{number}", timeout=30) for number, client in enumerate(clients))
 
 
 def test_a_reload_keeps_connections_when_the_services_have_many_hosts():

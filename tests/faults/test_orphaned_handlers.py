@@ -61,6 +61,7 @@ def test_unconfirmed_requests_keep_their_permits_when_a_partition_ends_their_con
     stop_dropping("app-a")
     require(until(lambda: mesh.ask(timeout=60).status == 200, 90), "the server is not served again")
     assert not until(lambda: mesh.local("a1").get("cap", {}).get("unread") == 0, 5)
+    assert until(lambda: mesh.local("a1").get("cap", {}).get("unread", 0) > 0, 60)
     may_end.set()
     assert until(lambda: mesh.local("a1").get("cap", {}).get("unread") == 0, 90)
 

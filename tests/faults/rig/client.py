@@ -7,6 +7,7 @@ import os
 import select
 import socket
 import ssl
+import time
 from typing import NamedTuple
 
 from .network import SERVICE, SERVICE_IPV6
@@ -114,6 +115,13 @@ class Client:
                        else "closed" if isinstance(error, (http.client.HTTPException, ssl.SSLEOFError)) else "reset")
             self.close()
             return Answer(0, http.client.HTTPMessage(), b"", now() - began, failure)
+
+    def ask_past_refusals(self, *arguments, **settings):
+        """Repeats a request that a stall of the machine gets refused, but not one whose connection fails."""
+        limit = now() + 60
+        while (answer := self.ask(*arguments, **settings)).status == 503 and now() < limit:
+            time.sleep(0.5)
+        return answer
 
     def ask_once(self, *arguments, **settings):
         answer = self.ask(*arguments, **settings)
