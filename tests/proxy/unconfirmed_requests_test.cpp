@@ -49,5 +49,24 @@ TEST(Orphans, AsksAfterManyConnectionsInTurns) {
   });
 }
 
+TEST(Orphans, KeepOnlyTheirOwnPermitsWhileTheirServerIsOutOfReach) {
+  NetworkNamespace::create().visit([] {
+    Loop loop;
+    proxy::Orphans orphans(loop, [](const Endpoint&) { return true; }, {});
+    const auto hold_for = [&](const char* own, const char* server) {
+      const auto permit = std::make_shared<bool>();
+      orphans.hold_for({Endpoint::parse(own).value(), Endpoint::parse(server).value()}, permit);
+      return std::weak_ptr(permit);
+    };
+    const auto of_returned = hold_for("127.0.0.1:20000", "127.0.0.1:80");
+    const auto of_absent = hold_for("127.0.0.1:20001", "192.0.2.1:80");
+    EXPECT_TRUE(eventually([&] {
+      orphans.look(Clock::now());
+      return of_returned.expired();
+    }));
+    EXPECT_FALSE(of_absent.expired());
+  });
+}
+
 }  // namespace
 }  // namespace seawall::test

@@ -11,6 +11,9 @@
 A model that read the change saw that a gateway's whole share could so be asked after in one step of the supervisor, with a socket each. At most 1,000 are now begun
 each half second (`Orphans.AsksAfterManyConnectionsInTurns`). An application's crash is no such case, since a connection that its server ends is settled at once.
 
+These permits first joined those of dead shards, of which four are kept for each connection. A model tester saw that one server that stayed off would so keep the permits of others
+that had returned. Each is now tied to its own connection (`Orphans.KeepOnlyTheirOwnPermitsWhileTheirServerIsOutOfReach`).
+
 **Still open.** A crash within 0.25 s of the request, a gateway that changes its address, and five minutes of silence after a server's removal. Also, any packet
 that the server's kernel sends on the forgotten connection draws a reset, which ends it while its request stays readable. The test met that with a delayed ACK, and waits for it.
 

@@ -96,9 +96,15 @@ void Orphans::hold(std::shared_ptr<void> permit) {
 }
 
 void Orphans::hold_for(const Connection& connection, std::shared_ptr<void> permit) {
-  held_.push_back(std::move(permit));
+  tied_.emplace(connection, std::move(permit));
   awaited_.try_emplace(connection);
   next_look_.set_no_later_than(Clock::now() + kPeriod);
+}
+
+std::vector<std::shared_ptr<void>> Orphans::held() const {
+  std::vector<std::shared_ptr<void>> all = held_;
+  for (const auto& [connection, permit] : tied_) all.push_back(permit);
+  return all;
 }
 
 Orphans::Listing Orphans::list(Instant now) const {
@@ -145,10 +151,18 @@ void Orphans::look(Instant now) {
     one = is_over ? forgotten_.erase(one) : std::next(one);
   }
 
-  held_.resize(std::min(held_.size(), kPermitsForEachOrphan * (awaited_.size() + forgotten_.size())));
-  if (!held_.empty()) return next_look_.set(now + kPeriod);
-  awaited_.clear();
-  forgotten_.clear();
+  std::erase_if(tied_, [&](const auto& one) {
+    return !awaited_.contains(one.first) && !forgotten_.contains(one.first);
+  });
+  const auto is_untied = [this](const auto& one) { return !tied_.contains(one.first); };
+  const size_t untied =
+      std::ranges::count_if(awaited_, is_untied) + std::ranges::count_if(forgotten_, is_untied);
+  held_.resize(std::min(held_.size(), kPermitsForEachOrphan * untied));
+  if (held_.empty()) {
+    std::erase_if(awaited_, is_untied);
+    std::erase_if(forgotten_, is_untied);
+  }
+  if (!held_.empty() || !tied_.empty()) next_look_.set(now + kPeriod);
 }
 
 }  // namespace seawall::proxy

@@ -35,9 +35,9 @@ class Orphans {
 
   /// Keeps a permit while the connections to applications that are orphans now may need it.
   void hold(std::shared_ptr<void> permit);
-  /// The same for a connection that this host has given up, as it does in a long partition.
+  /// Keeps one for that connection alone, which this host has given up, as it does in a long partition.
   void hold_for(const Connection& connection, std::shared_ptr<void> permit);
-  [[nodiscard]] const std::vector<std::shared_ptr<void>>& held() const { return held_; }
+  [[nodiscard]] std::vector<std::shared_ptr<void>> held() const;
 
   /// Those at the far ends of the connections that it watches.
   [[nodiscard]] std::set<Endpoint> applications() const;
@@ -63,7 +63,8 @@ class Orphans {
   void list_for_next_run(Instant now);
 
   std::function<bool(const Endpoint&)> is_application_;
-  std::vector<std::shared_ptr<void>> held_;
+  std::vector<std::shared_ptr<void>> held_;  // for any of the connections that have none tied to them
+  std::multimap<Connection, std::shared_ptr<void>> tied_;
   Connections awaited_;
   bool awaits_all_ = false;  // that the next look finds
   std::map<Connection, FarEnd> forgotten_;

@@ -246,7 +246,8 @@ void UnconfirmedRequests::inherit_from_earlier_boot(const std::vector<SharedPerm
   knows_earlier_boot_ = true;
   orphans_.await(std::move(connections));
   for (const Endpoint& application : orphans_.applications()) watch(application);
-  const std::set<SharedPermit> held(orphans_.held().begin(), orphans_.held().end());
+  const std::vector<SharedPermit> orphaned = orphans_.held();
+  const std::set<SharedPermit> held(orphaned.begin(), orphaned.end());
   for (const SharedPermit& permit : permits) {
     if (!held.contains(permit)) orphans_.hold(permit);
     for (const auto& [application, prober] : probers_) prober->hold(permit);
@@ -270,7 +271,8 @@ void UnconfirmedRequests::review(const std::function<Traffic(const Endpoint&)>& 
     prober->set_last_read(traffic.last_read);
     if (!prober->is_passed_over()) continue;
     on_record_.insert(application);
-    WeakPermits held(orphans_.held().begin(), orphans_.held().end());
+    const std::vector<SharedPermit> orphaned = orphans_.held();
+    WeakPermits held(orphaned.begin(), orphaned.end());
     prober->list_held(held);
     lines += fmt::format("{} {}\n", application.to_string(), traffic.unread + held.size());
   }
