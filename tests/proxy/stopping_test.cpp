@@ -73,6 +73,24 @@ TEST_F(Stopping, AWebSocketsApplicationGetsAllThatItsClientSawAcknowledged) {
   EXPECT_EQ(application.input.view().size(), messages.size());
 }
 
+TEST_F(Stopping, TheLastStageGivesUpOnAWebSocketsApplicationThatReadsOnSlowly) {
+  Peer client = rig.connect();
+  const Peer application = open_websocket(client);
+  enter_stage(false);
+  ASSERT_TRUE(client.send(messages));
+  ASSERT_TRUE(comes_to(&Server::is_transferring));
+  enter_stage(true);
+  // At 2 KB a second, it needs over two minutes.
+  std::array<char, 200> part{};
+  bool is_waiting = true;
+  for (int step = 0; step < 700 && is_waiting; ++step) {
+    std::this_thread::sleep_for(100ms);
+    recv(application.fd(), part.data(), part.size(), MSG_DONTWAIT);
+    is_waiting = rig.with_server([](Server& proxy) { return proxy.is_transferring(); });
+  }
+  EXPECT_FALSE(is_waiting);
+}
+
 TEST_F(Stopping, AWebSocketThatOwesNothingIsClosedInOrder) {
   Peer client = rig.connect();
   const Peer application = open_websocket(client);

@@ -7,8 +7,11 @@
 **Fix.** The first stage also waits for an application that is behind. In the last, a WebSocket closes at the first moment at which it has passed on all that either end has sent.
 If none comes within 5 s and the application is behind, the gateway takes all that it has acknowledged, resets the client, and delivers the rest. The stop waits for that.
 
-**Cost.** A slow application can keep the first stage going for 11 minutes. It prolongs the last for as long as it takes some of that rest every 75 s.
+**Cost.** A slow application can keep the first stage going for 11 minutes. It can prolong the last by 30 s.
 
-**Left.** Messages to a client that is still behind after those 5 s are dropped. So are the replies to that rest.
+**A mistake in the first fix.** The last stage waited for as long as the application took something every 75 s. A model tester sent 3 MB to one that read 20 KB a second, and a lone gateway still served nobody after 100 s.
+The rest now gets 25 s. That keeps a stop within the 12 minutes that systemd allows, even after a whole first stage.
+
+**Left.** Messages to a client that is still behind after those 5 s are dropped. So are the replies to that rest, and what the application has not taken of it in time.
 
 **Tests.** Those of WebSockets in `tests/proxy/stopping_test.cpp`. The tester's case now delivers 1,000 of 1,000.

@@ -11,6 +11,8 @@ namespace seawall::proxy {
 constexpr Duration kBriefPause = 500ms;
 /// A gateway that stops waits so long for a moment at which it has passed on all that either end has sent.
 constexpr Duration kTimeToCatchUp = 5s;
+/// And then so long for the application to take the rest. Meanwhile a lone gateway serves nobody.
+constexpr Duration kTimeToDeliver = 25s;
 
 WebSocket::WebSocket(Context& context, Fiber& fiber, Stream& client, Reply& reply, Stream& application,
                      const Endpoint& application_address, const Hider& hider, const Viewer& viewer,
@@ -96,6 +98,7 @@ void WebSocket::cut_client() {
 
 Task<> WebSocket::deliver_rest(Pump& upstream) {
   idle_.note_movement(Clock::now());
+  const Instant end = has_cut_client_ ? Clock::now() + kTimeToDeliver : Fiber::kNever;
   while (true) {
     const Instant now = Clock::now();
     if (upstream.run() > 0) idle_.note_movement(now);
@@ -103,7 +106,7 @@ Task<> WebSocket::deliver_rest(Pump& upstream) {
     while (!application_.must_give_way() && application_.try_receive() == Io::done)
       application_.input.consume(application_.input.view().size());
     idle_.look(now, client_, application_);
-    if (!upstream.owes_bytes() || now - idle_.last_moved() >= kClientPatience) co_return;
+    if (!upstream.owes_bytes() || now >= std::min(end, idle_.last_moved() + kClientPatience)) co_return;
     co_await fiber_.wait(now);  // acknowledgements raise no event
   }
 }
