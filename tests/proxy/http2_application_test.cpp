@@ -8,6 +8,7 @@
 
 #include "base/bytes.hpp"
 #include "proxy/upstream/http2_transport.hpp"
+#include "tests/proxy_support/h2_peer.hpp"
 #include "tests/proxy_support/rig.hpp"
 
 namespace seawall::test {
@@ -444,6 +445,33 @@ TEST_F(Http2Applications, ARestartMayCutACallWithoutAKeyThatHasLongHadNoMetadata
   subscriber.send(kCall);
   ASSERT_TRUE(eventually([this] { return requests == 1; }));
   EXPECT_TRUE(eventually([&] { return work() == proxy::Work::Kind::transfer; }));
+}
+
+TEST_F(Http2Applications, CallsThatTheirClientAwaitsAndThenCancelsAreNoFlood) {
+  const Identity identity("pay.example");
+  auto setup = setup_for(application);
+  use_tls(setup, identity);
+  setup.mutable_services(0)->set_http2(true);
+  rig.set_up(setup);
+  serve([](Script& script) { script.send(script.ack); });
+  const auto is_idle = [](proxy::Server& proxy) { return !proxy.unsettled_work([](auto) { return true; }); };
+  constexpr size_t kBatch = 50;
+  H2Peer client(rig.connect());
+  for (int stream = 1; stream < 2000;) {
+    std::string calls;
+    std::string cancellations;
+    for (size_t i = 0; i < kBatch; ++i, stream += 2) {
+      calls += h2_head(stream, "POST", "/", false, {{"content-type", "application/grpc"}}) +
+               h2_data(stream, std::string(5, '\0'), true);
+      cancellations += h2_reset(stream);
+    }
+    const size_t admitted = rig.queries().size() + kBatch;
+    ASSERT_TRUE(client.send(calls) && client.sync() && client.goaways.empty()) << stream;
+    ASSERT_TRUE(eventually([&] { return rig.queries().size() >= admitted; })) << stream;
+    std::this_thread::sleep_for(100ms);
+    ASSERT_TRUE(client.send(cancellations) && client.sync() && client.goaways.empty()) << stream;
+    ASSERT_TRUE(eventually([&] { return rig.with_server(is_idle); })) << stream;
+  }
 }
 
 TEST_F(Http2Applications, AServerOfHttp1GetsNoRequest) {

@@ -75,6 +75,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [An upload that was read whole and declined ran twice](lost-ping-frees-an-uploads-key.md)
 - [A payment lost its response after 100 interim responses](many-interim-responses.md)
 - [With over 50 services, bots aborted a gateway](many-services-crash-gateways.md)
+- [A gRPC client whose calls passed their deadlines was closed as a flood](missed-deadlines-look-like-a-flood.md)
 - [A payment is refused behind a short body that moves](moving-short-body-counts-as-still.md)
 - [A long JSON batch that ended in a newline was paid twice](newline-is-all-that-is-held-back.md)
 - [Open connections followed their name to another service](open-connection-goes-to-other-service.md)

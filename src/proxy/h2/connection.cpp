@@ -389,8 +389,8 @@ bool H2Connection::reap() {
       has_reset = true;
     }
     if (!stream->is_over()) return false;
-    if (!stream->was_answered()) link_.budget.spend(kWorthOfAnswer);
-    if (!channel.has_sent_end() && !stream->was_answered()) link_.budget.spend(kCostOfWastedStream);
+    if (!stream->was_served()) link_.budget.spend(kWorthOfAnswer);
+    if (!channel.has_sent_end() && !stream->was_served()) link_.budget.spend(kCostOfWastedStream);
     must_move |= stream->moves_on();
     return true;
   });

@@ -5,6 +5,8 @@ namespace {
 
 /// For the rest of a request that has its answer. Some clients take a reset for a failure, whatever its code.
 constexpr Duration kLinger = 10s;
+/// A client that cancels an admitted request after this long has run out of patience, and is not flooding.
+constexpr Duration kFairWait = 100ms;
 
 }  // namespace
 
@@ -59,7 +61,9 @@ void H2Stream::start(std::shared_ptr<Service>& service, Sender sender, History h
 
 Task<> H2Stream::run() {
   co_await exchange_->run();
-  was_answered_ = reply_.status() != 0 && !exchange_->was_refused();
+  was_served_ = reply_.status() != 0
+                    ? !exchange_->was_refused()
+                    : exchange_->was_admitted() && Clock::now() - request_.began() >= kFairWait;
   place_.leave(exchange_->is_in_doubt());
   exchange_.reset();
   if (!channel_->is_shut()) {

@@ -39,7 +39,8 @@ class H2Stream {
     return {request_.began() < begun_before ? Work::Kind::transfer : Work::Kind::none};
   }
   bool is_endless() { return !work(Fiber::kNever); }
-  [[nodiscard]] bool was_answered() const { return was_answered_; }
+  /// Whether it was answered, or admitted and then awaited for a while. The cap bounds such streams.
+  [[nodiscard]] bool was_served() const { return was_served_; }
   [[nodiscard]] bool moves_on() const { return reply_.moves_on(); }
 
  private:
@@ -60,7 +61,7 @@ class H2Stream {
   Duration stall_{};
   bool has_started_ = false;
   bool is_done_ = false;
-  bool was_answered_ = false;
+  bool was_served_ = false;
   bool is_watched_ = false;
   Task<> task_;
 };

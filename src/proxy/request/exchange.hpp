@@ -30,6 +30,7 @@ class Exchange final : Relay::Policy {
   /// As ClientConnection::work().
   [[nodiscard]] Work work(Instant begun_before);
   [[nodiscard]] bool was_refused() const { return refusal_.has_value(); }
+  [[nodiscard]] bool was_admitted() const { return was_asked_ && !refusal_; }
   [[nodiscard]] bool was_refused_for_room() const { return refusal_ && is_for_room(*refusal_); }
   /// Whether the silent host of a detour may yet run it, whatever its client has been told.
   [[nodiscard]] bool is_in_doubt() const { return is_in_doubt_; }
