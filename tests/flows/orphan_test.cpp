@@ -40,6 +40,21 @@ TEST_F(Orphaned, ClientsAreResetThoughAFullTableHasForgottenThem) {
   EXPECT_TRUE(was_reset(made.client));
 }
 
+TEST_F(Orphaned, ClientsThatHaveLongBackedOffAreResetAtTheirSecondCopy) {
+  const Call made = call();
+  const Bytes request = lose(made.client);
+  delivers = [](ByteView) { return false; };
+  sites[0]->edge.capacity = 1;
+  start_gateway(0);
+  advance(5s);
+  ASSERT_FALSE(sites[0]->edge.flows.contains(packet::parse_tcp(request)->inbound_flow()));
+  delivers = [](ByteView) { return true; };
+  repeat(0, request, 1, 120s);
+  EXPECT_EQ(resets(0), 0);
+  repeat(0, request, 1, 1s);
+  EXPECT_EQ(resets(0), 1);
+}
+
 TEST_F(Orphaned, ClientsAreNotResetByASiteWhoseDirectoryLags) {
   delays = [&](const auto& letter) {
     return letter.topic == mesh::Topic::directory && letter.to == sites[1]->mesh.self();

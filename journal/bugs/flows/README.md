@@ -41,6 +41,7 @@ A deadline took a slow client for a dead one, or news of an old connection was a
 - [A site that woke reset the clients of a living gateway](site-that-wakes-resets-the-living.md)
 - [A download on a slow line was reset every time](slow-line-download-reset.md)
 - [A steady upload on a slow line was reset](slow-link-reset.md)
+- [A client that retransmitted after a long power cut was never reset](slow-retransmissions-are-forgotten.md)
 - [Paths with an MTU under 1,064 carried no answer when ICMP was lost](small-mtu-black-hole.md)
 - [An upload on a connection that had been closed 100 s before hung](stale-connection-hangs.md)
 - [A site that missed a new gateway hung the connections that moved to it](stale-site-hangs-moved-connections.md)

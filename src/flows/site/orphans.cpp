@@ -10,7 +10,12 @@ namespace {
 constexpr int kLeastTries = 3;
 /// Time for a flow that has just been opened elsewhere to be published.
 constexpr Duration kLeastWait = 2s;
-constexpr Duration kMemory = 15s;
+/// Those two come close together, so a copy after this long shows that the client has timed out.
+constexpr Duration kLongWait = 10s;
+/// Sightings are kept for longer than TCP waits between copies, unless a flood makes them many.
+constexpr Duration kMemory = 130s;
+constexpr Duration kMemoryInFlood = 15s;
+constexpr size_t kManySightings = 50'000;
 /// TCP's first window (RFC 6928).
 constexpr std::uint32_t kFirstFlight = 10;
 
@@ -37,13 +42,13 @@ bool Orphans::is_repeated_in_vain(const packet::TcpPacket& segment, Instant now)
   const std::pair key(segment.inbound_flow(), segment.sequence);
   const auto earlier = older_.extract(key);
   Tries& tries = newer_.try_emplace(key, earlier ? earlier.mapped() : Tries{now}).first->second;
-  return ++tries.count >= kLeastTries && now - tries.first >= kLeastWait &&
-         roster_.knows_all_flows_of(tries.first);
+  const Duration wait = ++tries.count >= kLeastTries ? kLeastWait : kLongWait;
+  return now - tries.first >= wait && roster_.knows_all_flows_of(tries.first);
 }
 
 void Orphans::tick(Instant now) {
-  if (now < next_turn_) return;
-  next_turn_ = now + kMemory;
+  if (now - turned_ < (newer_.size() < kManySightings ? kMemory : kMemoryInFlood)) return;
+  turned_ = now;
   older_ = std::exchange(newer_, {});
 }
 

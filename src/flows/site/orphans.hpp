@@ -33,7 +33,7 @@ class Orphans {
   const Roster& roster_;
   Sightings newer_;
   Sightings older_;
-  Instant next_turn_;
+  Instant turned_;
 };
 
 }  // namespace seawall::flows
