@@ -58,20 +58,23 @@ def test_a_server_takes_payments_whose_first_byte_comes_ahead(kind):
 
 def test_a_connection_that_was_opened_during_a_stall_does_not_keep_payments_waiting():
     mesh = Mesh(own_applications=True, extra=ONE_WORKER)
-    start_nginx("server { listen 8080; return 200 $connection_requests; }")
+    start_nginx("server { listen 8080; return 200 '$connection $connection_requests'; }")
     carrier = spread(["app-a"], 0.001)
     mesh.up()
     client, keys = mesh.client(), itertools.count()
 
     def is_reused(answer):
-        return answer.status == 200 and int(answer.body) > 1
+        return answer.status == 200 and int(answer.body.split()[1]) > 1
 
-    def pays_without_waiting():
-        answer = client.ask(key=f"pay-{next(keys)}", body=b"", timeout=60)
-        return is_reused(answer) and answer.took < 0.5
+    def pays_on_a_stalled_connection_without_waiting():
+        require(until(lambda: not sh("ss -Htn state established sport = :8080", "app-a").strip(), 60), "one is still open")
+        carrier.send_signal(signal.SIGSTOP)
+        waking = threading.Timer(0.6, carrier.send_signal, [signal.SIGCONT])
+        waking.start()
+        stalled = client.ask("/", method="GET", timeout=60)
+        waking.join()
+        paid = client.ask(key=f"pay-{next(keys)}", body=b"", timeout=60)
+        is_same = stalled.status == paid.status == 200 and stalled.body.split()[0] == paid.body.split()[0]
+        return is_same and stalled.took > 0.5 > paid.took
     require(until(lambda: is_reused(client.ask("/", method="GET", timeout=60)), 60, 0.25), "no connection is reused")
-    require(until(lambda: not sh("ss -Htn state established sport = :8080", "app-a").strip(), 60), "one is still open")
-    carrier.send_signal(signal.SIGSTOP)
-    threading.Timer(0.6, carrier.send_signal, [signal.SIGCONT]).start()
-    client.ask("/", method="GET", timeout=60)
-    assert until(pays_without_waiting, 60, 0.05)
+    assert until(pays_on_a_stalled_connection_without_waiting, 90)

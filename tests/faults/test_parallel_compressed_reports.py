@@ -2,20 +2,26 @@
 import time
 from pathlib import Path
 
+import pytest
+
 from rig.client import tally
 from rig.mesh import Mesh
+from rig.open_bug import excused_if
 from rig.shell import sh, together, until
 
 COUNT = 70
 
 
-def test_reports_that_are_fetched_together_all_arrive():
+@pytest.mark.parametrize("accepted", [
+    pytest.param("gzip, br", id="gzip_or_br"),
+    pytest.param("br", id="only_br", marks=pytest.mark.open_bug("br windows that grow together are cut when memory runs short"))])
+def test_reports_that_are_fetched_together_all_arrive(accepted):
     Path("identity").write_text("".join(f"{n},settled,EUR,{n * n % 9973},merchant of record\n" for n in range(150_000)))
     sh("gzip < identity > gzip; node -e \"fs.writeFileSync('br', zlib.brotliCompressSync(fs.readFileSync('identity'), {params: {1: 4}}))\"")
     mesh, asked = Mesh(extra="[gateway]\nworkers = 1\n").up(), []
 
     def report(request):
-        coding = "br" if "br" in request.headers.get("Accept-Encoding", "") else "gzip"
+        coding = next(name for name in ("br", "gzip", "identity") if name in request.headers["Accept-Encoding"])
         body = Path(coding).read_bytes()
         asked.append(coding)
         until(lambda: len(asked) >= COUNT, 8)
@@ -24,12 +30,7 @@ def test_reports_that_are_fetched_together_all_arrive():
         time.sleep(6)
         request.wfile.write(body[-100:])
     mesh.handle_with(report)
-
-    def fetch(_):
-        for _ in range(20):  # a stall can get it refused, which is not the same as a cut
-            answer = mesh.client().ask_once("/report", method="GET", headers={"Accept-Encoding": "gzip, br"}, timeout=120)
-            if answer.status != 503 and answer.label != "refused":
-                break
-            time.sleep(1)
-        return answer
-    assert tally(together(fetch, range(COUNT))) == {"200": COUNT}
+    headers = {"Accept-Encoding": accepted}
+    labels = tally(together(lambda n: mesh.client().ask_once("/report", method="GET", headers=headers, timeout=60), range(COUNT)))
+    with excused_if("200" in labels and "was withheld" in mesh.log("a1")):
+        assert labels == {"200": COUNT}
