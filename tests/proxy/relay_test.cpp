@@ -427,6 +427,13 @@ TEST_P(Relays, WhatOnlyAFrontProxyMaySayIsRemoved) {
   EXPECT_EQ(field(received, "Accept-Encoding"), "br, zstd");
 }
 
+TEST_P(Relays, WithdrawingBrLeavesOneListAndAnyRefusalOfIdentity) {
+  connect().ask(request("GET /", "Accept-Encoding: br\r\nAccept-Encoding: gzip, identity;q=0\r\n"));
+  const Answer received = application.receipts().at(0);
+  EXPECT_EQ(received.head.count("Accept-Encoding"), 1);
+  EXPECT_EQ(field(received, "Accept-Encoding"), "gzip, identity;q=0");
+}
+
 TEST_P(Relays, TrailersPassBothWays) {
   const Answer answer = relayed(
       fmt::format("HTTP/1.1 200 OK\r\nTrailer: Result\r\n{}\r\n{}0\r\nResult: failed at 10.20.1.23\r\n\r\n",

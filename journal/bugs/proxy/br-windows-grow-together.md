@@ -10,4 +10,6 @@
 
 **Cost.** Such clients get gzip, which is usually somewhat larger. A client that accepts only br or zstd can still meet the old limit.
 
-**Tests.** `test_reports_that_are_fetched_together_all_arrive` and `Differential.OnlyTheListedChangesAreMade`.
+A model reviewer found that the first fix wrote the whole list into each of several `Accept-Encoding` lines, and forgot `identity;q=0`. Now one line is left, which keeps that refusal.
+
+**Tests.** `test_reports_that_are_fetched_together_all_arrive`, whose case `only_br` is the open bug, `Relays.WithdrawingBr*` and `Differential.OnlyTheListedChangesAreMade`.

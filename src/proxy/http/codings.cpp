@@ -4,6 +4,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 
 namespace seawall::proxy {
 
@@ -16,6 +17,21 @@ bool changes_nothing(std::string_view name) {
       "us-ascii",    "ascii",   "latin",    "binary", "7bit", "8bit"};
   return std::ranges::any_of(kStarts,
                              [&](std::string_view start) { return starts_ignoring_case(name, start); });
+}
+
+/// Nothing if the request does not say.
+std::optional<bool> wants(const Head& request, std::string_view coding) {
+  std::optional<bool> accepts_any;
+  for (const std::string_view item : request.items("Accept-Encoding")) {
+    const std::string_view name = item.substr(0, item.find_first_of("; \t"));
+    const size_t equals = item.find('=');
+    double weight = 1;
+    const bool is_wanted = equals == std::string_view::npos ||
+                           !absl::SimpleAtod(std::string(item.substr(equals + 1)), &weight) || weight > 0;
+    if (same_ignoring_case(name, coding)) return is_wanted;
+    if (name == "*") accepts_any = is_wanted;
+  }
+  return accepts_any;
 }
 
 }  // namespace
@@ -40,17 +56,7 @@ std::unique_ptr<Decoder> decoder_for(const Head& answer) {
 }
 
 bool accepts_coding(const Head& request, std::string_view coding) {
-  bool accepts_any = false;
-  for (const std::string_view item : request.items("Accept-Encoding")) {
-    const std::string_view name = item.substr(0, item.find_first_of("; \t"));
-    const size_t equals = item.find('=');
-    double weight = 1;
-    const bool is_wanted = equals == std::string_view::npos ||
-                           !absl::SimpleAtod(std::string(item.substr(equals + 1)), &weight) || weight > 0;
-    if (same_ignoring_case(name, coding)) return is_wanted;
-    if (name == "*") accepts_any = is_wanted;
-  }
-  return accepts_any;
+  return wants(request, coding).value_or(false);
 }
 
 void forget_exact_body(std::vector<Field>& fields) {
@@ -72,10 +78,12 @@ void withdraw_large_codings(Head& request) {
   for (const char* coding : {"gzip", "deflate"}) {
     if (accepts_coding(request, coding)) kept.append(coding).append(", ");
   }
-  kept += "identity";
-  for (Field& field : request.fields) {
-    if (field.is("Accept-Encoding")) field.value = kept;
-  }
+  kept += kept.empty() || wants(request, "identity").value_or(true) ? "identity" : "identity;q=0";
+  const auto is_list = [](const Field& field) { return field.is("Accept-Encoding"); };
+  const auto first = std::ranges::find_if(request.fields, is_list);
+  if (first == request.fields.end()) return;
+  first->value = std::move(kept);
+  request.fields.erase(std::remove_if(std::next(first), request.fields.end(), is_list), request.fields.end());
 }
 
 }  // namespace seawall::proxy
