@@ -277,6 +277,14 @@ TEST_F(Http2Steps, ShortChunksAreGatheredUntilTheyFillAFrameOrEnd) {
   EXPECT_THAT(heard(), testing::StartsWith(frame(NGHTTP2_DATA, NGHTTP2_FLAG_END_STREAM, 1, "a")));
 }
 
+TEST_F(Http2Steps, ATrickleIsNotGatheredUntilItsServerGivesUp) {
+  write(std::string(kChunks) + "1\r\na\r\n");
+  std::ignore = heard();
+  std::this_thread::sleep_for(5s);
+  write("1\r\nb\r\n");
+  EXPECT_EQ(heard(), frame(NGHTTP2_DATA, 0, 1, "ab"));
+}
+
 TEST_F(Http2Steps, NothingIsGatheredOnceTheAnswerHasBegun) {
   write(std::string(kChunks) + "1\r\na\r\n");
   std::ignore = heard();

@@ -25,6 +25,8 @@ constexpr int kMostReadsForEvent = 32;
 constexpr std::int32_t kLeastWindowForReuse = 16 << 10;
 /// Tomcat takes a run of frames of under about 50 bytes for a flood.
 constexpr size_t kLeastDataBytes = 128;
+/// After such a silence any bytes go at once, or the server might give up on the body.
+constexpr Duration kLongestGathering = 5s;
 
 using PingData = std::array<std::uint8_t, 8>;
 
@@ -75,6 +77,7 @@ void Http2Transport::on_frame_sent(const nghttp2_frame& frame) {
   ++stream_.sent_frames;
   if (frame.hd.type == NGHTTP2_HEADERS && std::exchange(pings_next_head_, false))
     nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, ping_for_head(stream_.id).data());
+  if (!stream_.request.done()) stream_.last_framed = Clock::now();
   if ((frame.hd.flags & NGHTTP2_FLAG_END_STREAM) == 0) return;
   stream_.is_sent = true;
   nghttp2_submit_ping(session_.get(), NGHTTP2_FLAG_NONE, ping_for(stream_.id).data());
@@ -268,6 +271,7 @@ size_t Http2Transport::take(std::string_view bytes) {
   if (stream_.id == 0) {
     submit_request();
   } else {
+    stream_.is_overdue = Clock::now() - stream_.last_framed >= kLongestGathering;
     nghttp2_session_resume_data(session_.get(), stream_.id);
   }
   return bytes.size();
@@ -299,7 +303,7 @@ void Http2Transport::submit_request() {
 // A client that sends messages, or has heard from the server, may be waiting for a reply to these bytes.
 bool Http2Transport::gathers_body() {
   return !stream_.request.done() && stream_.rpc == Rpc::none && !stream_.answer.has_final_head() &&
-         stream_.request.body().size() - stream_.framed_bytes < kLeastDataBytes;
+         !stream_.is_overdue && stream_.request.body().size() - stream_.framed_bytes < kLeastDataBytes;
 }
 
 ssize_t Http2Transport::read_body(std::int32_t /*stream*/, std::span<char> into, std::uint32_t& flags) {

@@ -63,6 +63,8 @@ class Http2Transport final : public Transport, H2Session::Handler {
     std::string unparsed;     // the end of a chunk, which the parser takes only with the next
     size_t framed_bytes = 0;  // of request.body()
     size_t body_bytes = 0;    // that have been parsed
+    Instant last_framed;
+    bool is_overdue = false;  // its server had long heard nothing when the last bytes came
     Rpc rpc = Rpc::none;
     Http2Answer answer;
     size_t owed_window = 0;  // for DATA that is still in text_
