@@ -65,6 +65,7 @@
 | The mission on seed 8202 | One hung connection in 1,219. It did not come again |
 | `over-cap` with HTTP/2, on full cores | 30 conflicts on unused keys, in a run that was invalid |
 | [Full size, on seed 3110](measurements/where-the-time-goes.md#the-promises) | Two requests ran behind one that never did, and 258,879 seemed out of order by the lab's clocks. Gateways sent probes before any flood |
+| Recorded loads with faults and distance, 178,672 requests | Two HTTP/2 connections hung |
 | `scenarios/failures` | Only 91 to 94% of the cap was used under excess demand |
 | `scenarios/http2.toml` | One HTTP/1.1 request waited 2.02 s during a gateway's hand-over, where promise 3 allows 2 |
 | `bench-gateway --only origin --gateways 10 --gateway-cores 21` | No request was answered in six runs. The benchmark may not wait long enough for 30 voters |

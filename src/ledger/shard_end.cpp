@@ -62,8 +62,8 @@ void ShardEnd::claim(const KeyedRequest& request, std::function<void(Decision)> 
   timer_.set_no_later_than(waiting_.front().deadline);
 }
 
-void ShardEnd::flush(Duration rest) {
-  if (claimant_) claimant_->flush_now(rest);
+void ShardEnd::flush() {
+  if (claimant_) claimant_->flush_now();
 }
 
 Duration ShardEnd::lag(Instant now) const {

@@ -23,8 +23,8 @@ class ShardEnd {
 
   /// Calls back exactly once, within a few seconds and never before it returns.
   void claim(const KeyedRequest& request, std::function<void(Decision)> on_decision);
-  /// Sends what has gathered. What follows waits for the next call, or for `rest` at most.
-  void flush(Duration rest);
+  /// Sends what has gathered, without waiting for the end of the period.
+  void flush();
   /// How long claims are waiting for the voters to take more.
   [[nodiscard]] Duration lag(Instant now) const;
   /// As Ledger::available().

@@ -105,6 +105,7 @@ Most of these came from taking silence for proof: an empty or old disk, a change
 - [One voter's stale error decided a key](one-voters-error-decides.md)
 - [A lost payment was repeated at another origin that had taken its origin's name](origin-name-passes-to-another.md)
 - [Acknowledged payments ended as lost when a lone gateway's supervisor died](orphaned-shards-lose-outcomes.md)
+- [Outcomes waited for the next batch of claims](outcomes-waited-for-a-batch.md)
 - [The retry of a charged payment was told that nothing ran](paid-key-is-told-nothing-ran.md)
 - [Lost outcomes lost their names when a voter was paused](pause-expires-notes.md)
 - [A placeholder for a token took a response to a stranger](placeholder-reads-anothers-response.md)

@@ -53,6 +53,7 @@ Most of these came from real servers' habits, such as leaving a body unread, or 
 - [Every gRPC error was taken for a success](grpc-errors-taken-for-success.md)
 - [A detoured answer was cut after 5 s of silence if its client had half-closed](half-close-cuts-a-detoured-answer.md)
 - [A keyed gRPC call without a client is cancelled at 1 MiB, and counts as answered](half-done-call-counts-as-answered.md)
+- [One shard's half line hid another's request from `trace`](half-line-hides-the-next.md)
 - [One source could hold memory in unfinished heads, and behind gaps](heads-and-gaps-hold-memory.md)
 - [The health check's search for a `Host` shut working origins](health-check-loses-its-host.md)
 - [An application that forces HTTPS always passed its health check](health-check-redirected-to-https.md)

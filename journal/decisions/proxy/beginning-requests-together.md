@@ -68,7 +68,7 @@ So at full size expect no added wait, and a gain of 4% at best, which these runs
 
 - The period is a tenth of the round trip to a majority of the gateways, and 10 ms at most. It is never shorter than the ledger's. Under 25 ms nothing gathers.
 - Requests that come less often than the period do not wait.
-- The ledger sends its batch when the last request has made its claim. Outcomes wait for that batch, so a voter gets one in each period.
+- The ledger sends its batch when the last request has made its claim. Outcomes waited for that batch too, which [lost some at a crash](../../bugs/ledger/outcomes-waited-for-a-batch.md), and was undone.
 - The wait comes before the permit, so it takes nothing from the cap.
 - A client that sends again within its round trip and 50 ms does not wait. Otherwise an upload or a WebSocket would pay at each step.
   And the proxy knows a client that never pauses by a margin of 20 ms, so the wait would have hidden bots. The first request after a handshake does gather, since one request in 23 is such.

@@ -37,8 +37,7 @@ Shard::Shard(node::ShardNode& node, std::function<void(std::uint64_t flow)> on_c
                      node_.channel().send(ipc::Subject::body_trials, wanted.SerializeAsString());
                    }}),
       intake_(node.loop(), server_.poller(), std::bind_front(&Shard::intake_period, this),
-              // Outcomes wait for the next batch's claims, which may be a turn late.
-              [this] { ledger_.flush(intake_period().most * 3 / 2); }),
+              [this] { ledger_.flush(); }),
       reporter_(node.loop(), [this](Instant) { report(); }) {
   ipc::Message briefing = node.channel().await(ipc::Subject::proxy);
   server_.join(std::move(briefing.descriptors.at(0)), node.id().index, node.config().gateway.workers);

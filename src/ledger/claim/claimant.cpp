@@ -30,11 +30,7 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
               .is_own = [this](NodeId voter) { return voter == mesh_.self(); }},
              owners),
       inquiries_(run_, courier_, live_owners_, owner_),
-      flush_(loop, flush_period(owners * config.gateways().size()), [this] {
-        if (Clock::now() < resting_until_) return held_batches_.set_no_later_than(resting_until_);
-        owner_.flush();
-        on_work();
-      }) {
+      flush_(loop, flush_period(owners * config.gateways().size()), [this] { flush_now(); }) {
   mesh.on_lane([this](const mesh::Peer& peer) {
     if (peer.lane != mesh::kVoterLane) return;
     owner_.handle_session(peer.id);
@@ -43,10 +39,9 @@ Claimant::Claimant(Loop& loop, mesh::Mesh& mesh, const config::MeshConfig& confi
   configure();
 }
 
-void Claimant::flush_now(Duration rest) {
+void Claimant::flush_now() {
   owner_.flush();
   on_work();
-  resting_until_ = Clock::now() + rest;
 }
 
 void Claimant::configure() {

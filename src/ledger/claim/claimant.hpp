@@ -61,8 +61,7 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   void leave_updates();
   /// Call it after using owner() directly.
   void flush_soon() { flush_.request(); }
-  /// See ShardEnd::flush().
-  void flush_now(Duration rest);
+  void flush_now();
 
   Owner& owner() { return owner_; }
   Renewals& renewals() { return renewals_; }
@@ -142,7 +141,6 @@ class Claimant : public std::enable_shared_from_this<Claimant> {
   Slack slack_;
   /// It only asks for a flush, since one of its own would give every other voter a batch too.
   Timer held_batches_{loop_, [this](Instant) { flush_.request(); }};
-  Instant resting_until_;
   Renewals renewals_;
   Ticker renewal_ticker_{loop_, kRenewalPeriod, [this](Instant) { renew_claims(); }};
 
